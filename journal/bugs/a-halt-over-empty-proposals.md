@@ -14,4 +14,6 @@
 
 **Cost.** It must rejoin before it votes, and loses its uncertified proposals of the given-up chain.
 
-**Left.** An observer still halts. So does a validator whose newest block shares a commit with the undone proposals.
+**Two more cases** were fixed later. An observer now cuts its log in the same way. If the newest block shares its commit with the undone proposals, the machine takes that commit and its snapshot back too, and fetches the block again.
+`it_goes_on_after_a_loss_that_has_given_up_only_empty_proposals` and `a_block_that_shares_its_commit_with_empty_proposals_is_taken_back_and_fetched_again` failed before that.
+A validator sees only the recovery's height. So if that one commit holds a rival of the standing blocks, it is dropped, where it used to be kept for the record.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a validator reads each new header once more. One that skips blocks by a snapshot cannot know the posts, so it goes by the chain, as a new machine does.
 
-**What is left.** A validator that is killed within half a second of such a post can miss it, until the member changes its record once more.
+**A second case.** A validator that was killed within half a second of such a post missed it. The file now holds the member's list as it was last seen, so the change shows at the next start. `a_post_that_comes_just_before_a_kill_admits_the_client_again` failed before that.

@@ -44,7 +44,7 @@ fn record_given_up(config: &Config, halt: &Halt) {
     keep(&config.data, GIVEN_UP, format!("{halt}\n").as_bytes());
 }
 
-/// Takes back the empty proposals after block `height`, which a recovery has given up. If it cannot, the validator halts.
+/// Takes back the empty proposals after block `height`, which a recovery has given up. If it cannot, the machine halts.
 pub(crate) fn rewind(
     config: &Config,
     disks: &Disks,

@@ -30,9 +30,24 @@ struct Withdrawal {
     certificate: Digest,
     generation: GenerationMark,
     height: Height,
+    /// The last change of its member's list that this machine has seen since the withdrawal was undone.
+    last_list: Option<(GenerationMark, Height, Vec<Digest>)>,
 }
 
 impl Withdrawal {
+    /// Whether its member has listed the client again. That shows in the stored list, even if the machine was killed before
+    /// it could look at the post.
+    fn is_listed_again(&mut self, listed: &[Digest], reach: &Reach) -> bool {
+        let generation = reach.handoffs.generation(&reach.network).mark();
+        match self.last_list.as_ref().filter(|(its, ..)| *its == generation) {
+            _ if self.undone_at(reach).is_none() => {}
+            Some((_, height, last)) if last == listed || reach.height <= *height => {}
+            Some(_) if listed.contains(&self.certificate) => return true,
+            _ => self.last_list = Some((generation, reach.height, listed.to_vec())),
+        }
+        false
+    }
+
     /// Whether that chain has kept its block. None if the chain has yet to come so far.
     fn is_kept_by(&self, reach: &Reach) -> Option<bool> {
         match reach.handoffs.place_of(&reach.network, self.generation) {
@@ -141,8 +156,9 @@ impl Withdrawals {
                 let gone = clients_of(&earlier, member).iter().filter(|its| !listed.contains(its));
                 gone.for_each(|certificate| self.note(member, *certificate, &reach));
             }
-            self.save();
         }
+        self.all.retain_mut(|its| !its.is_listed_again(clients_of(&roster, its.member), &reach));
+        self.save();
         let mut heeded = roster.clone();
         for missed in self.all.iter().filter(|its| its.is_kept_by(&reach) != Some(true)) {
             let contact = Arc::make_mut(&mut heeded).contacts.get_mut(&missed.member);
@@ -177,7 +193,7 @@ impl Withdrawals {
 
     fn note(&mut self, member: ValidatorId, certificate: Digest, reach: &Reach) {
         let generation = reach.handoffs.generation(&reach.network).mark();
-        self.all.push(Withdrawal { member, certificate, generation, height: reach.height });
+        self.all.push(Withdrawal { member, certificate, generation, height: reach.height, last_list: None });
         let count = self.all.iter().filter(|its| its.member == member).count();
         self.all
             .extract_if(.., |its| its.member == member)
@@ -208,9 +224,18 @@ mod tests {
 
     /// The certificates that are admitted, if the chain lists these at `height`.
     fn admitted(withdrawals: &mut Withdrawals, height: u64, listed: &[u8]) -> Vec<u8> {
+        admitted_after(withdrawals, Handoffs::default(), height, listed)
+    }
+
+    fn admitted_after(
+        withdrawals: &mut Withdrawals,
+        handoffs: Handoffs,
+        height: u64,
+        listed: &[u8],
+    ) -> Vec<u8> {
         let client_certificates = Some(listed.iter().map(|its| Digest([*its; 32])).collect());
         let contacts = [(ValidatorId(0), Contact { client_certificates, ..Contact::default() })].into();
-        let reach = Reach { network: Digest::ZERO, handoffs: Handoffs::default(), height: Height(height) };
+        let reach = Reach { network: Digest::ZERO, handoffs, height: Height(height) };
         let heeded = withdrawals.heed(Roster { contacts, ..Roster::default() }.into(), reach, |_| None);
         clients_of(&heeded, ValidatorId(0)).iter().map(|its| its.0[0]).collect()
     }
@@ -226,6 +251,27 @@ mod tests {
         std::fs::remove_dir(&file).unwrap();
         admitted(first, 6, &[2]);
         assert_eq!((first.is_failing, admitted(&mut open().unwrap(), 1, &[1, 2])), (false, vec![2]));
+    }
+
+    /// The withdrawal was in block 5 of a chain that a recovery has ended with block 3. The machine is killed between any two looks.
+    #[test]
+    fn a_post_that_comes_just_before_a_kill_admits_the_client_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = &mut Withdrawals::open(folder.path()).unwrap();
+        assert_eq!([admitted(first, 1, &[1, 2]), admitted(first, 5, &[2])], [vec![1, 2], vec![2]]);
+        let keys = TestNetwork::new(1, 1, 0);
+        let mut header =
+            keys.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0)).header();
+        let next = header.next_epoch.as_mut().unwrap();
+        next.follow_by(&next.clone(), &Digest::ZERO, Some(Recovery::default()));
+        let certificate = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        let mut handoffs = Handoffs::default();
+        handoffs.extend([Handoff { header: Header { height: Height(3), ..header }, certificate }]);
+        let look = |(height, listed): (u64, &[u8])| {
+            admitted_after(&mut Withdrawals::open(folder.path()).unwrap(), handoffs.clone(), height, listed)
+        };
+        let looks = [(3, &[1, 2][..]), (6, &[1, 2]), (7, &[1, 2, 3])];
+        assert_eq!(looks.map(look), [vec![2], vec![2], vec![1, 2, 3]]);
     }
 
     #[test]

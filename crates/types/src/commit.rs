@@ -31,7 +31,8 @@ pub enum Fate {
     Unauthorised,
     /// The part before it has not been included.
     OutOfOrder,
-    /// There is no room for its id or its name now, but there may be within its window. Or it needs money that this proposal releases.
+    /// There is no room for its id or its name now, but there may be within its window. Or it needs money that this proposal releases,
+    /// or the leavers that a loss has kept have yet to retire again.
     Full,
     /// One of its payers, or its member, may use no further name on the day on which its window ends.
     OutOfNames,

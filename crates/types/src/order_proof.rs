@@ -20,9 +20,26 @@ pub struct OrderProof {
     pub inclusion: Inclusion,
 }
 
+/// What a validator remembers of standing orders.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum OrderEvidence {
+    Order(Box<OrderProof>),
+    /// That of a loss which has kept something. The loss's handoff proves it.
+    Loss(Proposal),
+}
+
+impl OrderEvidence {
+    pub fn all_in(commit: &Commit) -> impl Iterator<Item = Self> {
+        let proposals = commit.steps.iter().map(|step| &step.proposal);
+        let losses = proposals.filter(|its| its.loss().is_some_and(|loss| !loss.salvage.is_empty()));
+        let orders = OrderProof::all_in(commit).into_iter().map(Box::new).map(Self::Order);
+        orders.chain(losses.cloned().map(Self::Loss))
+    }
+}
+
 impl OrderProof {
     /// Those of all the orders in `commit` that have a subject.
-    pub fn all_in(commit: &Commit) -> Vec<Self> {
+    fn all_in(commit: &Commit) -> Vec<Self> {
         let has_order = |step: &&Step| step.included().any(|its| matches!(its.scope, Scope::Member(_)));
         let mut proofs = Vec::new();
         for Block { header, entries } in
@@ -58,9 +75,14 @@ impl OrderProof {
 
     /// A loss can take block time back too. So the orders of generations that these `handoffs` have ended rank below all others.
     pub fn rank_on(&self, network: &NetworkId, handoffs: &Handoffs) -> impl Ord + use<> {
-        let generation = self.header().and_then(|its| its.generation).unwrap_or(Generation::first(network));
-        let place = handoffs.place_of(network, generation.mark());
+        let place = self.place_on(network, handoffs);
         (matches!(place, GenerationPlace::Current | GenerationPlace::Unknown), self.rank())
+    }
+
+    /// That of its block's generation.
+    pub fn place_on<'a>(&self, network: &NetworkId, handoffs: &'a Handoffs) -> GenerationPlace<'a> {
+        let generation = self.header().and_then(|its| its.generation).unwrap_or(Generation::first(network));
+        handoffs.place_of(network, generation.mark())
     }
 
     /// Whether the order is in a block of `chain`, by the seals of more members than can lie whose keys are still in force.

@@ -200,6 +200,25 @@ fn a_loss_keeps_the_orders_that_one_validator_can_prove() {
     assert_eq!(doomed.run("balance 8").done()["key"], key);
 }
 
+/// The proofs are gone by the second loss, which goes back to the same backups.
+#[test]
+fn a_second_loss_keeps_what_the_first_has_kept() {
+    let mut doomed = Doomed::start();
+    doomed.await_height(&doomed.run("account freeze 4 --member 0").done()["height"]);
+    doomed.net.processes.kill_all();
+    let forget = |doomed: &Doomed, its: u16| {
+        _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders")))
+    };
+    (1..4).for_each(|its| forget(&doomed, its));
+    for _ in 0..2 {
+        doomed.recover(&ALL);
+        assert_eq!(doomed.run("balance 4").done()["frozen"], true);
+        doomed.await_height(&doomed.pay(2)["height"]);
+        doomed.net.processes.kill_all();
+        forget(&doomed, 0);
+    }
+}
+
 /// Validators of release 0.7.0 could not run on after an activation.
 #[test]
 fn a_loss_activates_version_4_only_if_the_members_ask_for_it() {

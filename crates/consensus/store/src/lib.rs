@@ -41,7 +41,7 @@ pub use log::{Log, SEGMENT_BYTES_DEFAULT, follows, tip_after};
 pub use open::{BARRIER_FILE, Store, set_up};
 pub use patch::Patch;
 pub use recent_ids::RecentIds;
-pub use rewind::rewind_to_block;
+pub use rewind::Rewind;
 pub use scan::{Base, Scan};
 pub use search::Search;
 pub use upkeep::{Upkeep, has_room, oldest_before_start, prune_before_start};

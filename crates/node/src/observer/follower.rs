@@ -317,7 +317,7 @@ impl Reached {
         match first.follows(anchor) {
             true => Ok(Some((commit, sealed))),
             false if commit.handoff().is_some_and(|end| end.recovery().is_some() && known.holds(&end)) => {
-                Err(Stop::Halt(Halt::Stranded { height: header.height }))
+                Err(Stop::Halt(self.halt_for(known)))
             }
             false => Err(flaw(Unsound::BrokenChain)),
         }

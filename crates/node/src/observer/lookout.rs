@@ -31,7 +31,7 @@ pub(super) async fn run(
             Precedence::Own => false,
         };
         progress.note_latest(match own.has_parted_from(&known) {
-            true if stands => return Halt::Stranded { height: own.tip.header.height },
+            true if stands => return own.halt_for(&known),
             true => Err("its sources are on another chain".into()),
             false => latest.map(|header| header.height).map_err(|error| error.to_string()),
         });
@@ -39,6 +39,15 @@ pub(super) async fn run(
 }
 
 impl Reached {
+    /// Why to stop, now that a recovery of the `standing` chain has given up this one's newest proposal.
+    pub(super) fn halt_for(&self, standing: &EpochChain) -> Halt {
+        let (height, block) = (self.tip.header.height, self.tip.header.hash());
+        match self.epochs.last_kept_by(standing, height, Some(block)) {
+            Some(_) => Halt::Stranded { height },
+            None => Halt::Overshot { height },
+        }
+    }
+
     fn has_parted_from(&self, other: &EpochChain) -> bool {
         let (own, Tip { header, anchor }) = (self.epochs.current(), &self.tip);
         // Proposals that made no block show only in the sequence.

@@ -158,12 +158,19 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
     let _server = monitor::serve(listen("http", http)?, observer.connections.http, monitor.clone())?;
     let _watcher = observer.live.clone().watch(config.clone(), genesis.clone(), monitor.clone())?;
     founding.settle(&config.genesis, &tenancy.disks)?;
-    while observer.run_replica(&tenancy.disks, signals).await? == Ending::SnapshotInstalled {
+    let mut rewinds = 0;
+    loop {
+        match observer.run_replica(&tenancy.disks, signals).await {
+            Ok(Ending::SnapshotInstalled) => {}
+            Err(NodeError::Halted(Halt::Overshot { height })) => {
+                fork::rewind(config, &tenancy.disks, height, &mut rewinds)?;
+            }
+            ending => return ending.map(drop),
+        }
         tracing::info!("starting again with what it has fetched");
         observer.progress.note_start();
         signals.obey_at_once();
     }
-    Ok(())
 }
 
 impl Observer {
@@ -226,16 +233,19 @@ impl Observer {
         }
         if let Err(NodeError::Halted(halt)) = &ending {
             fork::record(&self.config, halt, &reader);
-            if matches!(halt, Halt::Stranded { .. }) {
+            if matches!(halt, Halt::Stranded { .. } | Halt::Overshot { .. }) {
                 archived::note_recoveries(self, &memory).await;
             }
         }
         // No write of the old log's may be in flight when the disk is opened again.
-        workers.stop(if matches!(ending, Ok(Ending::SnapshotInstalled)) {
-            Duration::MAX
-        } else {
-            STOP_WAIT_MAX
-        });
+        workers.stop(
+            if matches!(ending, Ok(Ending::SnapshotInstalled) | Err(NodeError::Halted(Halt::Overshot { .. })))
+            {
+                Duration::MAX
+            } else {
+                STOP_WAIT_MAX
+            },
+        );
         ending
     }
 

@@ -38,6 +38,8 @@ pub struct Cutter<'a> {
     unapproved: Vec<ValidatorId>,
     /// What payers get back after the submissions. It is empty before version 4.
     overdue_money: HashMap<AccountId, u64>,
+    /// A loss has given leavers their seats back. Their keys and accounts must not act, so all wait until they have left again.
+    awaits_leavers: bool,
     /// The headers whose roots are taken on trust.
     known: &'a [Header],
     execution: Execution,
@@ -57,6 +59,7 @@ impl<'a> Cutter<'a> {
         let block = OpenBlock::after(newest(versions), proposal, state);
         let execution = Execution::without_blocks(proposal);
         Self {
+            awaits_leavers: !state.governance.epoch.leavers().is_empty(),
             state,
             versions,
             proposal,
@@ -134,6 +137,9 @@ impl<'a> Cutter<'a> {
             Err(fate) => return Some(fate),
         };
         let content = &candidate.submission.content;
+        if self.awaits_leavers && !matches!(content.action, Action::Rejoin(_) | Action::Upgrade { .. }) {
+            return Some(Fate::Full);
+        }
         if !self.overdue_money.is_empty() && self.state.needs_overdue_money(content, &self.overdue_money) {
             return Some(Fate::Full);
         }

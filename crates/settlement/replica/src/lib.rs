@@ -43,7 +43,7 @@ pub use founding::FoundingFile;
 pub use import::OldNameList;
 pub use memory::Memory;
 pub use names::CertifiedNames;
-pub use open::{Replica, ReplicaError, make_room, make_room_behind_archive, open};
+pub use open::{Replica, ReplicaError, make_room, make_room_behind_archive, open, rewind_to_block};
 pub use portable::{Export, NamePage, NameShelf, Offer, SnapshotPart, SnapshotSource, check_pieces};
 pub use reader::Reader;
 pub use serve::Served;
@@ -51,6 +51,6 @@ pub use settings::Settings;
 pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_store::{
     Base, Disks, History, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, is_medium_error,
-    rewind_to_block, set_up,
+    set_up,
 };
 pub use writer::Writer;

@@ -136,7 +136,7 @@ impl Memory {
     pub fn note_orders(&self, records: &[Record]) {
         for record in records {
             if let Record::Commit(commit) = record {
-                for proof in OrderProof::all_in(commit) {
+                for proof in OrderEvidence::all_in(commit) {
                     let kept = self.kept.lock();
                     self.orders.lock().note(proof, &self.network, &kept.stored.handoffs);
                 }
@@ -144,14 +144,14 @@ impl Memory {
         }
     }
 
-    /// A page of encoded [`OrderProof`]s, after so many `skipped` ones.
+    /// A page of encoded [`OrderEvidence`], after so many `skipped` items.
     pub fn orders(&self, skipped: usize) -> Vec<Vec<u8>> {
         let mut bytes = 0;
         let has_room = |proof: &Vec<u8>| {
             bytes += proof.len();
             bytes - proof.len() < ORDERS_PAGE_BYTES
         };
-        self.orders.lock().proofs().skip(skipped).map(encode).take_while(has_room).collect()
+        self.orders.lock().all().skip(skipped).map(|its| encode(&its)).take_while(has_room).collect()
     }
 
     pub fn note_accounts(&self, count: u32) {
@@ -210,7 +210,7 @@ impl Memory {
         if !std::mem::take(&mut orders.is_unsaved) {
             return Ok(());
         }
-        let proofs = encode(&Vec::from_iter(orders.proofs()));
+        let proofs = encode(&Vec::from_iter(orders.all()));
         drop(orders);
         self.write(ORDERS_FILE, &proofs).inspect_err(|_| self.orders.lock().is_unsaved = true)
     }

@@ -104,6 +104,16 @@ pub fn make_room_behind_archive(
     Ok(())
 }
 
+/// Takes back the empty proposals after the block at `height`, on disks that are not open. False if there are none.
+pub fn rewind_to_block(disks: &Disks, height: Height) -> Result<bool, StoreError> {
+    let Some(rewind) = switchyard_store::Rewind::find(disks, height)? else { return Ok(false) };
+    // A snapshot of a block that goes with them would bring them back.
+    for later in SnapshotFile::list(&*disks.data)?.into_iter().filter(|its| *its > rewind.height) {
+        disks.data.remove(&SnapshotFile::name(later)).and_then(|()| disks.data.sync())?;
+    }
+    rewind.apply(disks).map(|()| true)
+}
+
 fn prepare(origins: &Origins, settings: &Settings) -> Result<(Scan, Vec<Listed>), StoreError> {
     crate::version::require(&*origins.disks.data, settings.release)?;
     let (scan, mut listed) = (Scan::new(origins.disks, origins.genesis)?, origins.list()?);

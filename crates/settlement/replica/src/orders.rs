@@ -6,19 +6,36 @@ use switchyard_types::*;
 
 /// About so many orders on accounts fit a decision.
 const ACCOUNT_ORDERS_MAX: usize = 1024;
+/// A loss that goes back past an earlier one keeps all that that one did, so few are needed.
+const LOSSES_MAX: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Orders {
     proofs: BTreeMap<OrderSubject, OrderProof>,
+    /// Oldest first.
+    losses: Vec<Proposal>,
     pub is_unsaved: bool,
 }
 
 impl Orders {
-    pub fn proofs(&self) -> impl Iterator<Item = &OrderProof> {
-        self.proofs.values()
+    pub fn all(&self) -> impl Iterator<Item = OrderEvidence> {
+        let orders = self.proofs.values().cloned().map(Box::new).map(OrderEvidence::Order);
+        self.losses.iter().cloned().map(OrderEvidence::Loss).chain(orders)
     }
 
-    pub fn note(&mut self, proof: OrderProof, network: &NetworkId, handoffs: &Handoffs) {
+    pub fn note(&mut self, evidence: OrderEvidence, network: &NetworkId, handoffs: &Handoffs) {
+        match evidence {
+            OrderEvidence::Order(proof) => self.note_order(*proof, network, handoffs),
+            OrderEvidence::Loss(proposal) if self.losses.iter().any(|its| its.id() == proposal.id()) => {}
+            OrderEvidence::Loss(proposal) => {
+                self.losses.push(proposal);
+                self.losses.drain(..self.losses.len().saturating_sub(LOSSES_MAX));
+                self.is_unsaved = true;
+            }
+        }
+    }
+
+    fn note_order(&mut self, proof: OrderProof, network: &NetworkId, handoffs: &Handoffs) {
         let rank = |its: &OrderProof| its.rank_on(network, handoffs);
         let Some(subject) = proof.subject() else { return };
         if self.proofs.get(&subject).is_none_or(|old| rank(old) < rank(&proof)) {

@@ -12,16 +12,31 @@ use super::chains::{ANSWER_WAIT_MIN, Asker, ask};
 /// A liar could send pages for ever.
 const PAGES_MAX: usize = 256;
 
-/// The orders that the `known` chain proves, oldest first. An order whose sealers have since replaced their keys, or
-/// whose chain is forgotten, counts on the word of more `members` than can lie.
+/// Something that has happened to standing orders.
+pub enum Step {
+    Order(Box<OrderProof>),
+    /// The loss of this handoff has kept these.
+    Loss(Box<Handoff>, Salvage),
+}
+
+/// The orders and the losses that the `known` chain proves, oldest first. An order whose sealers have since replaced their
+/// keys, or whose chain is forgotten, counts on the word of more `members` than can lie.
 pub async fn gather(
     asker: Asker<'_>,
     (members, asked): (Committee, &[ValidatorId]),
     known: &EpochChain,
-) -> Vec<OrderProof> {
+) -> Vec<Step> {
+    let mut salvages = BTreeMap::new();
     let mut shown = BTreeMap::<_, (ValidatorSet, Vec<_>)>::new();
     for (validator, proofs) in asked.iter().zip(join_all(asked.iter().map(|its| of(asker, *its))).await) {
-        for proof in proofs {
+        for evidence in proofs {
+            let proof = match evidence {
+                OrderEvidence::Order(proof) => *proof,
+                OrderEvidence::Loss(proposal) => {
+                    salvages.extend(proposal.loss().map(|loss| (proposal.id(), loss.salvage)));
+                    continue;
+                }
+            };
             let Some(block) = proof.header().map(Header::hash) else { continue };
             let (holders, copies) = shown.entry((proof.rank(), block, encode(&proof.inclusion))).or_default();
             if members.has(*validator) {
@@ -36,10 +51,24 @@ pub async fn gather(
     };
     let mut proofs = Vec::from_iter(shown.into_values().filter_map(believed));
     proofs.sort_by_cached_key(|proof| proof.rank_on(known.network(), known.handoffs()));
-    proofs
+    let losses = known.handoffs().recoveries().filter_map(|handoff| {
+        let salvage = salvages.remove(&handoff.certificate.statement.subject)?;
+        Some(Step::Loss(handoff.clone().into(), salvage))
+    });
+    let mut steps = Vec::from_iter(proofs.into_iter().map(Box::new).map(Step::Order).chain(losses));
+    // A loss comes after the orders of the generation that it has ended.
+    steps.sort_by_cached_key(|step| match step {
+        Step::Loss(handoff, _) => handoff.header.height,
+        Step::Order(proof) => match proof.place_on(known.network(), known.handoffs()) {
+            GenerationPlace::Superseded => Height(0),
+            GenerationPlace::Earlier { last } => last.height,
+            GenerationPlace::Current | GenerationPlace::Unknown => Height(u64::MAX),
+        },
+    });
+    steps
 }
 
-async fn of(asker @ (_, patience): Asker<'_>, validator: ValidatorId) -> Vec<OrderProof> {
+async fn of(asker @ (_, patience): Asker<'_>, validator: ValidatorId) -> Vec<OrderEvidence> {
     let mut proofs = Vec::new();
     let read = async {
         for _ in 0..PAGES_MAX {

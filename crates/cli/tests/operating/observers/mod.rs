@@ -408,3 +408,22 @@ fn a_named_payment_needs_no_observer() {
         }
     });
 }
+
+/// Each new leader commits a proposal that makes no block.
+#[test]
+fn it_goes_on_after_a_loss_that_has_given_up_only_empty_proposals() {
+    let mut doomed = Doomed::start();
+    doomed.switch_to(&["raft"]);
+    doomed.back_up(&doomed.pay(2)["height"]);
+    for _ in 0..2 {
+        doomed.net.folder.await_status(|status| status["leader"].is_number());
+        doomed.net.processes.kill_all();
+        doomed.net.start_all();
+    }
+    let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
+    archiver.read(&doomed.net.folder, "balance 1").done();
+    doomed.recover(&ALL);
+    archive::await_archived(&mut archiver, &doomed.pay(4));
+    assert_eq!(archiver.read(&doomed.net.folder, "balance 1").done()["balance"], 1007);
+    doomed.run(archive::AUDIT).done();
+}

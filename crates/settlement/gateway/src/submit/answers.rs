@@ -96,7 +96,7 @@ pub(super) fn answer_excluded(
         }
         Fate::Full => refusal(
             Cause::Full,
-            "there is no room for its id or its name just now, or it needs the money of an overdue hold",
+            "there is no room for its id or its name just now, or it waits for an overdue hold's money, or for members to retire again after a loss",
         ),
         Fate::Crowded => refusal(Cause::Conflict, "another member's validator is getting a new key"),
         Fate::OutOfNames => {

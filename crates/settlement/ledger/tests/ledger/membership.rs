@@ -350,3 +350,24 @@ fn a_later_loss_leaves_a_leaver_its_seat_unless_it_names_it_too() {
     assert_eq!(members(&end_epoch(&mut chain)), [0, 1, 3]);
     assert!(!chain.ledger.certified().epoch_ending);
 }
+
+#[test]
+fn a_leaver_has_no_say_between_a_loss_and_its_new_retirement() {
+    let mut chain = Chain::new(4);
+    let leavers = [3, 2].map(|its| Leaver { member: ValidatorId(its), successor: None }).into();
+    let salvage = Salvage { leavers, ..Salvage::default() };
+    chain.execute_undoing(Undone { version: Some(FormatVersion::V4), salvage, ..Undone::default() });
+    chain.commit(1);
+    let account = AccountId(2);
+    assert_eq!(chain.ledger.account(account).unwrap().member, ValidatorId(2));
+    let before = chain.ledger.account(account).unwrap();
+    for _ in 0..2 {
+        let attempts =
+            [chain.pay(2, 0, 1), chain.order(2, MemberOrder::RekeyAccount { account, key: key(9) })];
+        assert_eq!(chain.settle(&attempts).fates, [Fate::Full; 2]);
+        end_epoch(&mut chain);
+    }
+    assert_eq!(chain.ledger.account(account), Some(Account { frozen: true, ..before }));
+    let payment = chain.pay(0, 1, 1);
+    assert_eq!(chain.settle(&[payment]).fates, [Fate::Included]);
+}

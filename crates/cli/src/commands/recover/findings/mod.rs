@@ -51,7 +51,7 @@ pub struct Findings {
     /// The blocks of the user's receipts that are not known to lie at or before `certified`.
     receipted: Vec<Header>,
     /// The standing orders that validators remember, oldest first.
-    orders: Vec<OrderProof>,
+    orders: Vec<super::orders::Step>,
 }
 
 impl Findings {

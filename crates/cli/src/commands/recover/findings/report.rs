@@ -36,6 +36,14 @@ impl Findings {
         for order in self.lost_orders().iter().filter(|its| !decision.undone.salvage.orders.contains(its)) {
             text += &format!("\nnot kept    {}", order_text(order));
         }
+        if let leavers @ 1.. = decision.undone.salvage.leavers.len() {
+            let left = Committee::new(self.signers.committee().size().saturating_sub(leavers).max(1));
+            text += &format!(
+                "\nseats       {} are left after the retirements, of which {} may lie",
+                left.size(),
+                left.liars_max()
+            );
+        }
         if let rekeyed @ [_, ..] = &self.rekeyed_by_base(decision)[..] {
             text += &format!(
                 "\ntwo steps   its last block gives new keys to validators that the quorum needs: {}. After `submit`, they \

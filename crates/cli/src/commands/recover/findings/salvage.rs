@@ -6,7 +6,8 @@ use switchyard_types::limits::SALVAGE_BYTES_MAX;
 use switchyard_types::*;
 
 use super::super::chains::Asker;
-use super::super::{kept, orders};
+use super::super::kept;
+use super::super::orders::{self, Step};
 use super::{Findings, sealed_headers};
 
 impl Findings {
@@ -87,19 +88,34 @@ impl Findings {
         }
         let sealed = self.epoch_begun_by(base).filter(|_| salvage.adopts_base);
         let mut leavers = sealed.as_ref().unwrap_or(&self.epochs.current().config).leavers();
-        for member in members.validators().filter(|its| lost.current().committee().retired().contains(*its)) {
-            if leavers.iter().all(|its| its.member != member) {
-                leavers.push(Leaver { member, successor: self.successor_of(member) });
+        let (retired, pending) = (lost.current().committee().retired(), lost.current().config.leavers());
+        let retired = retired.iter().map(|member| Leaver { member, successor: self.successor_of(member) });
+        for leaver in retired.chain(pending) {
+            if members.has(leaver.member) && leavers.iter().all(|its| its.member != leaver.member) {
+                leavers.push(leaver);
             }
         }
-        for leaver @ Leaver { member, .. } in leavers {
-            let (size, others) =
-                (members.size() - salvage.leavers.len() - 1, voters.iter().filter(|its| **its != member));
-            if size > 0 && others.count() >= Committee::new(size).quorum(model) {
-                voters.retain(|its| *its != member);
-                salvage.leavers.push(leaver);
+        salvage.leavers = self.leavers_spared(leavers, voters, model);
+    }
+
+    /// The `leavers` without whom the `voters` stay a quorum. Two members stay, since one alone could admit no other.
+    pub(super) fn leavers_spared(
+        &self,
+        mut leavers: Vec<Leaver>,
+        mut voters: Vec<ValidatorId>,
+        model: FaultModel,
+    ) -> Vec<Leaver> {
+        let mut size = self.signers.committee().size();
+        leavers.retain(|Leaver { member, .. }| {
+            let others = voters.iter().filter(|its| *its != member).count();
+            let is_spared = size > 2 && others >= Committee::new(size - 1).quorum(model);
+            if is_spared {
+                voters.retain(|its| its != member);
+                size -= 1;
             }
-        }
+            is_spared
+        });
+        leavers
     }
 
     /// Present if `base` is only sealed, and ends the epoch.
@@ -138,56 +154,80 @@ impl Findings {
     }
 
     fn successor_of(&self, leaver: ValidatorId) -> Option<ValidatorId> {
-        self.later_orders().rev().find_map(|(_, order)| match order {
-            MemberOrder::ChangeMembers(its) => match its.motion.change {
-                MembershipChange::Retire { successor } if its.motion.member == leaver => Some(successor),
+        self.later_steps().rev().find_map(|step| match step {
+            Step::Order(proof) => match order_in(proof)?.1 {
+                MemberOrder::ChangeMembers(its) => match its.motion.change {
+                    MembershipChange::Retire { successor } if its.motion.member == leaver => Some(successor),
+                    _ => None,
+                },
                 _ => None,
             },
-            _ => None,
+            Step::Loss(_, kept) => {
+                kept.leavers.iter().find(|its| its.member == leaver).map(|its| its.successor)
+            }
         })?
     }
 
-    /// The settled orders beyond the certified chain, oldest first. A base that is only sealed may lack any of them.
-    /// An earlier loss has dealt with its own.
-    fn later_orders(&self) -> impl DoubleEndedIterator<Item = (ValidatorId, &MemberOrder)> {
-        self.orders.iter().filter(|proof| proof.subject().is_some()).filter_map(move |proof| {
-            let header = proof.header()?;
-            let generation = header.generation.unwrap_or(Generation::first(self.epochs.network()));
-            let is_lost = match self.epochs.handoffs().place_of(self.epochs.network(), generation.mark()) {
-                GenerationPlace::Current => header.height > self.certified.height,
+    /// What lies beyond the certified chain, oldest first. A base that is only sealed may lack any of it. A loss of that chain
+    /// has dealt with the orders before it.
+    fn later_steps(&self) -> impl DoubleEndedIterator<Item = &Step> {
+        self.orders.iter().filter(|step| match step {
+            Step::Order(proof) => match proof.place_on(self.epochs.network(), self.epochs.handoffs()) {
+                GenerationPlace::Current => {
+                    proof.header().is_some_and(|its| its.height > self.certified.height)
+                }
                 GenerationPlace::Unknown => true,
                 GenerationPlace::Earlier { .. } | GenerationPlace::Superseded => false,
-            };
-            match &proof.inclusion.entry.submission.content.action {
-                Action::Member { member, order } if is_lost => Some((*member, order)),
-                _ => None,
-            }
+            },
+            Step::Loss(handoff, _) => !self.epochs.holds(handoff),
         })
     }
 
     /// The last word on each subject.
     pub(super) fn lost_orders(&self) -> Vec<(ValidatorId, StandingOrder)> {
         let (mut records, mut orders) = (BTreeMap::<_, Contact>::new(), BTreeMap::new());
-        for (member, order) in self.later_orders() {
-            match *order {
-                MemberOrder::PostContact(ref its) => {
-                    records.entry(member).or_default().update(Contact::clone(its))
+        for step in self.later_steps() {
+            let given = match step {
+                Step::Loss(_, kept) => kept.orders.clone(),
+                Step::Order(proof) => {
+                    let Some((member, order)) = order_in(proof) else { continue };
+                    let order = match *order {
+                        MemberOrder::PostContact(ref its) => StandingOrder::Post(Contact::clone(its)),
+                        MemberOrder::RekeyAccount { account, key } => StandingOrder::Rekey { account, key },
+                        MemberOrder::FreezeAccount { account, frozen: true } => {
+                            StandingOrder::Freeze { account }
+                        }
+                        // An unfreeze is never kept, since it may rest on a new key that is not.
+                        MemberOrder::FreezeAccount { account, frozen: false } => {
+                            orders.remove(&OrderSubject::Freeze(account));
+                            continue;
+                        }
+                        _ => continue,
+                    };
+                    vec![(member, order)]
                 }
-                MemberOrder::FreezeAccount { account, frozen: true } => {
-                    orders.insert(OrderSubject::Freeze(account), (member, StandingOrder::Freeze { account }));
+            };
+            for (member, order) in given {
+                match order {
+                    StandingOrder::Post(its) => records.entry(member).or_default().update(its),
+                    StandingOrder::Freeze { account } => {
+                        _ = orders.insert(OrderSubject::Freeze(account), (member, order))
+                    }
+                    StandingOrder::Rekey { account, .. } => {
+                        _ = orders.insert(OrderSubject::Key(account), (member, order))
+                    }
                 }
-                // An unfreeze is never kept, since it may rest on a new key that is not.
-                MemberOrder::FreezeAccount { account, frozen: false } => {
-                    orders.remove(&OrderSubject::Freeze(account));
-                }
-                MemberOrder::RekeyAccount { account, key } => {
-                    orders
-                        .insert(OrderSubject::Key(account), (member, StandingOrder::Rekey { account, key }));
-                }
-                _ => {}
             }
         }
         let posts = records.into_iter().map(|(member, record)| (member, StandingOrder::Post(record)));
         posts.chain(orders.into_values()).collect()
+    }
+}
+
+/// None unless the order has settled, and is of a kind that a loss keeps.
+fn order_in(proof: &OrderProof) -> Option<(ValidatorId, &MemberOrder)> {
+    match &proof.inclusion.entry.submission.content.action {
+        Action::Member { member, order } => proof.subject().map(|_| (*member, order)),
+        _ => None,
     }
 }

@@ -2,6 +2,7 @@ use switchyard_engine::Turn;
 
 use super::undone::ACCOUNTS_ON_HEARSAY_MAX;
 use super::*;
+use crate::commands::recover::orders::Step;
 use crate::commands::status::sample_status;
 
 /// A validator that votes, holds the block `certified`, and has sealed the block `sealed` in `round`.
@@ -334,7 +335,7 @@ fn a_restart_after_the_draft_stops_a_decision_whose_salvage_would_leave_no_quoru
 }
 
 /// The proof of an order in block 10.
-fn proof_of(findings: &Findings, member: ValidatorId, order: MemberOrder) -> OrderProof {
+fn proof_of(findings: &Findings, member: ValidatorId, order: MemberOrder) -> Step {
     let height = Height(10);
     let content = Content {
         id: SubmissionId::new(Timestamp(0), &[0; 10]),
@@ -347,10 +348,10 @@ fn proof_of(findings: &Findings, member: ValidatorId, order: MemberOrder) -> Ord
     // Proofs are checked as they are gathered, so any certificate will do.
     let certificate = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     let headers = vec![Header { height, ..findings.certified.clone() }];
-    OrderProof {
+    Step::Order(Box::new(OrderProof {
         finality: Finality { headers, certificate, tie: CheckpointTie::default() },
         inclusion: Inclusion { height, position: 0, entry, path: Vec::new() },
-    }
+    }))
 }
 
 #[test]
@@ -388,4 +389,17 @@ fn no_members_orders_crowd_out_a_freeze_or_let_a_replaced_key_pay() {
     assert!(fate(0).0 && fate(1000) == (false, true));
     assert!((1..1000).map(fate).all(|(is_frozen, has_key)| is_frozen != has_key));
     assert!(has(StandingOrder::Post(record)));
+}
+
+/// Lost blocks have replaced three of the four founders, one by one.
+#[test]
+fn a_loss_leaves_enough_members_to_admit_another() {
+    let findings = findings(4, FaultModel::Byzantine, Vec::new());
+    let leavers = [1, 2, 3].map(|member| Leaver { member: ValidatorId(member), successor: None });
+    let kept = findings.leavers_spared(
+        leavers.into(),
+        Vec::from_iter((0..4).map(ValidatorId)),
+        FaultModel::Byzantine,
+    );
+    assert_eq!(kept, leavers[..2]);
 }

@@ -12,6 +12,7 @@
 //! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
 //! | `keys` | These members' replaced validator or operator keys are in force again. |
 //! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
+//! | `seats` | So many members are left once the leavers have retired again. |
 //! | `protocol` | A switch is undone, and this protocol runs again. |
 //! | `switch` | This switch is pending, even if it was cancelled later. |
 
