@@ -1,4 +1,4 @@
-# A long timeout makes an accept drop its hold's reference
+# A long timeout made an accept drop its hold's reference
 
 **Found by** a model that tried the fixes to release 0.7.0 on real processes.
 
@@ -6,4 +6,8 @@
 
 **Cause.** With under two timeouts left, the client does not wait at all. It should shorten its wait to the time left.
 
-**It is open,** with no attempt yet. `scripts/known-issues/open/long_timeout_drops_a_holds_reference.py` shows it.
+**Fix.** It waits for its timeout, or for half of what the hold has left beyond a minute if that is less.
+
+**Cost.** None.
+
+**Test.** `scripts/known-issues/mended/long_timeout_drops_a_holds_reference.py` was the expected failure that showed it.

@@ -14,4 +14,16 @@
 
 **The rest.** From [version 4](../decisions/what-version-4-must-change.md) on, the book records the name and the currency of each change of supply, and the ledger leaves out a later issuer's rerun, whatever its lines. A network that began in version 4 makes no search, which once took 108 s. `the_ledger_heeds_a_former_issuers_names` was the expected failure. A model that tested the first fix found that `submit` skipped the search, and it now makes it.
 
-**What is left.** Issues from before the activation are known only to the search, with its cost and its gaps: pruned receipts with changed lines, raw submissions, and clients of 0.7.0. `a_name_that_has_issued_before_the_activation_binds_later_issuers` is expected to fail.
+**Changed lines in a pruned block.** The search took a pruned success for an issue only if the job's hash fitted, so a rerun with other lines issued again. Now every pruned settlement from before version 4 counts, and the error says that it may have been an issue.
+`a_pruned_issue_from_before_version_4_binds_later_issuers_although_its_lines_change` failed without that.
+
+**A shorter search.** Clients can now read the ledger's [notes](../decisions/the-ledgers-notes.md) of issues, and of each issuer's predecessor. They search only up to the last issuer that was named before version 4, and a list in a new network searches nothing.
+`an_issuer_that_is_named_in_version_4_searches_no_accounts_that_were_opened_since_the_one_before` failed without that.
+
+**Wrong advice.** In version 4, `submit` passed on the ledger's `overtaken`, which tells its caller to send the rest of the job. Every call now looks up the note, and fails with `used`. `the_ledger_heeds_a_former_issuers_names` failed without that.
+
+**What is left.** Version 3 kept neither a list of former issuers nor the kind of a line, and pruning removes the blocks that show both. After that, a former issuer's issue and a customer's transfer leave records that nothing can tell apart. Three faults follow, and each has an expected failure:
+
+- The ledger cannot refuse a raw rerun, or one from 0.7.0. It could do so for a founding issuer and the very same lines, by their hash, but not for the others. See `a_name_that_has_issued_before_the_activation_binds_later_issuers`.
+- Our clients must refuse both records or neither, and they refuse both. See `a_customers_pruned_transfer_from_before_version_4_leaves_its_name_to_the_issuer`.
+- They must ask about every account that can have been an issuer. Stopping at the timeout would make issuing impossible. See `an_issuer_that_is_named_before_version_4_issues_within_its_timeout`.

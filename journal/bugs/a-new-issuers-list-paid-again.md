@@ -10,4 +10,4 @@
 
 **Test.** `scripts/known-issues/mended/list_that_is_run_again_under_a_new_issuer.py` failed before the fix.
 
-**Cost.** Such a list is again slow after millions of opened accounts.
+**Cost.** Such a list was again slow after millions of opened accounts, until it [read the ledger's notes](a-new-issuer-issued-again.md) instead.

@@ -16,4 +16,9 @@
 
 **After pruning,** the outcomes under the name must show that no `linked_failed` neighbour is left out, and that each such line is still grouped with a cause. `outcomes_alone_show_that_a_group_lacks_a_line` tests that.
 
-**What is left.** A name shows only its own payer's lines, and not a submission's length. So a further payer whose lines are all left out cannot be seen once the block is pruned. `outcomes_alone_show_that_a_group_lacks_another_payers_line` is expected to fail.
+**With several payers,** that is not enough, since a name shows only its own payer's lines. So from version 4 on, the ledger [notes](../decisions/the-ledgers-notes.md) which lines of a named submission were refused and linked to the next.
+A retry reads that note in place of the receipt. `a_retry_keeps_a_pruned_group_of_several_payers_whole` failed without it. It also retries with one validator down, since a tester suspected that a retry would then wait for a pruned receipt.
+
+**What is left.** For a pruned try from before version 4, no fix is possible. A line that failed alone leaves the same record at its payer as one that took another payer's line with it.
+That other payer's record can be found only by reading the name at every account, and it has no mark of the group either. Refusing every such retry would refuse nearly all of them wrongly.
+`a_retry_keeps_a_pruned_group_from_before_version_4_whole` and `outcomes_alone_show_that_a_group_lacks_another_payers_line` are expected to fail.

@@ -11,3 +11,6 @@
 **Test.** `a_pause_stops_neither_a_claim_nor_a_payer_in_another_currency`, which also shows the fault in version 3.
 
 **Cost.** None.
+
+**The same with a payer.** A model that read the fix saw that the client refused a whole new file if any of its payers was paused, and a test confirmed it. In version 4 it now does so only if all are.
+Otherwise it sends the other payers' lines, and none of the paused ones. `a_payer_in_a_paused_currency_stops_no_other_payer_of_its_file` failed without that. Such a file reserves its name, and each run after a loss reads the currencies once more.

@@ -19,7 +19,7 @@ And a pause was any gap of a second, so on slow disks holds that kept falling du
 
 **Cost.** If most validators start together with fast clocks, payments can wait for 15 s, and block time can then leap. While neither time has most members' clocks, no hold expires until a payer sides with the median.
 
-**What remains.** A payment can be refused while its payer's hold waits in a backlog of releases. `a_payment_waits_for_a_release_that_stands_in_a_backlog` is expected to fail.
+**A backlog.** A payment was still refused while its payer's hold waited in a backlog of releases, since a proposal looked only at those that it released itself. In a backlog, version 4 now counts all that the payer has held as overdue. So a payment that its open holds would fund is `full` until the backlog has gone, even if those holds are not overdue. `a_payment_waits_for_a_release_that_stands_in_a_backlog` was the expected failure.
 
 **The lying leader.** From [version 4](../decisions/what-version-4-must-change.md) on, a submission is left out as `full` if a line lacks only funds that its proposal's releases bring. The expected failure became
 `a_lying_leader_cannot_have_a_payment_refused_before_the_release_of_its_payers_overdue_hold`. A proposal now lists its overdue holds twice.

@@ -11,8 +11,10 @@ Version 4 is only for faults that no client can close by itself.
 | [Claims waste names, and a pause stops them](../bugs/claims-were-treated-as-payments.md) | A claim uses a daily name, is wasted only by a frozen payer, and passes a pause. | None new |
 | One payee in a paused currency stops a file | A payment or a hold meets a pause only in its payer's currency. | None new |
 | [A new issuer issues again](../bugs/a-new-issuer-issued-again.md) | An issue or a redemption is `overtaken` if another issuer of the currency has changed its supply under the name, in any try. A `conflict` would invite a new name. | A record in the book. The design had a list of former issuers, which would have refused names that had issued nothing, missed retries, and made the fetch depend on the state. |
-| [A payee relabels its payer's debit](../bugs/a-payee-relabelled-its-payer-s-debit.md) | An answer has its hold's reference and tag, or none. | The 16 bytes that an open hold left free in its cell |
+| [A payee relabels its payer's debit](../bugs/a-payee-relabelled-its-payer-s-debit.md) | An answer has its hold's reference or none, and its tag, digest and return mark or none of those. | The 16 bytes that an open hold left free in its cell |
 | [An earlier try outlives a refusal](../bugs/an-earlier-try-outlived-a-refusal.md) | A refused join or accept makes earlier ids of it late. | A memo among the ids |
+| [A retry splits a pruned group](../bugs/a-retry-settled-part-of-a-group.md) | The ledger notes refused groups, and each issuer's predecessor. | [Notes](the-ledgers-notes.md) in the book |
+| [A reader gets no statement](../bugs/no-statement-for-a-reader-on-an-idle-network.md) | A proposal's first block is later than its parent. | None new |
 | [A statement lacks rows](../bugs/a-closed-statement-gained-rows.md) | Statements show every notice and refusal of a line. | None new |
 | [A cancelled deal after a loss](../bugs/a-cancelled-deal-was-joined-after-a-loss.md) | A deal that was opened before an accepted loss takes no further join, and can only be cancelled or expire. Holds stay, since a payee may have delivered against an undone accept. | The height of the last loss |
 | A loss brings back withdrawn certificates and replaced keys | The decision names the digest of the newest certified roster, and the keys and retirements that surviving handoffs prove. The recovery's block restores them. Approvers see both, since a thief may have posted on the lost chain. | None new, but the decision gets a second, optional part |

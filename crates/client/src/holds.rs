@@ -173,8 +173,10 @@ impl Client {
     /// None if its block is pruned, or if a longer wait for a source that may hold it would risk the hold's deadline.
     async fn placing_line(&self, hold: &Hold) -> Result<Option<Line>, Error> {
         let read = |client: Self| async move { Ok(client.hold_placement(hold).await?.line().to_line()) };
-        if hold.until - self.id_time() > 2 * self.timeout + limits::ID_LATE_MAX {
-            return self.unless_pruned(self.timeout / 2, read).await;
+        let patience =
+            self.timeout.min((hold.until - self.id_time()).saturating_sub(limits::ID_LATE_MAX) / 2);
+        if patience >= self.hasty().timeout {
+            return self.with_timeout(patience).unless_pruned(patience / 2, read).await;
         }
         match read(self.hasty()).await {
             Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),

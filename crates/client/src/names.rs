@@ -16,6 +16,7 @@ use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::sharing::Sharing;
+use crate::witness::unproved;
 use crate::{Client, Error};
 
 const REQUESTS_AT_ONCE: usize = 4;
@@ -77,6 +78,21 @@ impl Client {
         };
         let states = self.name_states(label, None, &scopes).await?;
         Ok(FirstUses { uses: states.into_iter().zip(parts).map(first_use).collect::<Result<_, _>>()? })
+    }
+
+    /// A client that is bound to one validator takes its word only that there is no such note.
+    pub(crate) async fn note(&self, note: Note<'_>) -> Result<Option<IncludedCut>, Error> {
+        let name = &NameQuery { name: note.label(), ..NameQuery::default() };
+        let read = |client: Self| async move {
+            Ok::<_, Error>(match Box::pin(client.whole_states(name, &[Note::SCOPE])).await?.pop() {
+                Some(NameState::Job(mut job)) => job.cuts.pop(),
+                _ => None,
+            })
+        };
+        match read(self.clone()).await? {
+            Some(_) if self.only.is_some() => read(self.unbound()).await.map_err(unproved),
+            found => Ok(found),
+        }
     }
 
     /// Whether no signing of these contents is in a block, nor anything else that has taken their place under the name.

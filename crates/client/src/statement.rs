@@ -90,6 +90,8 @@ impl Balance {
 impl Client {
     /// The statement of the blocks from `since` on and before `until`, which must have passed. Without that, it covers all
     /// that has settled, whatever this machine's clock says. The same period always gives the same rows.
+    ///
+    /// If no further block comes, such a period ends just after the newest one. It then begins no later than that.
     pub async fn statement(
         &self,
         holder: Holder,
@@ -97,6 +99,7 @@ impl Client {
         until: Option<Timestamp>,
     ) -> Result<HolderStatement, Error> {
         let (until, newest) = self.close(since, until).await?;
+        let since = since.min(until);
         let asking = self.asking();
         let start = async {
             let first = self.height_before(since, &newest).await?;
@@ -130,10 +133,17 @@ impl Client {
             return Ok((until, self.close_period(until).await?));
         }
         // This machine's clock may be wrong either way, so the next block says when now is.
-        let latest = self.latest_header().await?.time;
-        require_period(now().max(Timestamp(latest.0 + 1)))?;
-        let next = self.close_period(Timestamp(since.max(latest).0 + 1)).await?;
-        Ok((next.time, next))
+        let latest = self.latest_header().await?;
+        require_period(now().max(latest.time.next()))?;
+        let closes_itself =
+            self.shared.chain.version_at(&self.network().genesis, latest.height.next()) >= FormatVersion::V4;
+        let client = if closes_itself { &self.hasty() } else { self };
+        match client.close_period(since.max(latest.time).next()).await {
+            Ok(next) => Ok((next.time, next)),
+            // Not every client can have a block made. From version 4 on, none that is to come can have the latest one's time.
+            Err(_) if closes_itself => Ok((latest.time.next(), latest)),
+            Err(error) => Err(error),
+        }
     }
 
     async fn states(&self, accounts: &[AccountId], height: Height) -> Result<Vec<Account>, Error> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join;
-use switchyard_api::Cause::{Behind, Expired, HistoryUnknown};
+use switchyard_api::Cause::{Behind, Expired, HistoryUnknown, Overtaken};
 use switchyard_api::SubmitRequest;
 use switchyard_api::question::Call;
 use switchyard_types::limits::BATCH_BYTES_MAX;
@@ -268,6 +268,9 @@ impl Client {
             {
                 self.latest_header().await.ok();
                 error
+            }
+            Error::Refused { cause: Overtaken, .. } | Error::Unknown { last: Some(Overtaken), .. } => {
+                self.explain_overtaken(content, error).await
             }
             // Validators say so of a generation that they do not know, which may be one that has been given up.
             Error::Unknown { last: Some(Behind), .. } => {

@@ -11,7 +11,10 @@ use switchyard_crypto::HashDomain;
 use crate::*;
 
 const CLAIM: HashDomain = HashDomain::new("switchyard 1 claim");
-const PLACES: [&str; 2] = ["claim", "second claim"];
+const PLACES: [&str; 3] = ["claim", "second claim", "final claim"];
+
+/// The place that a list claims once it has won, at each payer that cannot pay yet. It is the only proof that a rival finds there.
+pub const FINAL_CLAIM: usize = 2;
 
 /// The marks of the jobs that are first and second at one payer.
 pub type ClaimQueue = [Option<[u8; 8]>; 2];

@@ -52,7 +52,7 @@ pub enum Outcome {
     /// The currency does not exist.
     UnknownCurrency,
     /// No hold with this id, payer, payee and amount is open or remembered. It may have ended in any way.
-    /// An answer with another reference or tag than its open hold's gets this too.
+    /// An answer with another reference, tag, digest or return mark than its open hold's gets this too.
     UnknownHold,
     /// An earlier submission with the same id has placed a hold with this line's id.
     DuplicateHold,

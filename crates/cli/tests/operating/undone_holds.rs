@@ -158,3 +158,27 @@ fn an_issuer_that_comes_after_the_loss_lets_nobody_join_a_reopened_deal() {
         .with_client(async |client, keys| client.join_deal(&*keys, &deal, AccountId(7)).await);
     assert!(joined.unwrap_err().to_string().contains("may have undone its cancellation"));
 }
+
+#[test]
+fn a_payer_in_a_paused_currency_stops_no_other_payer_of_its_file() {
+    let mut doomed = Doomed::start();
+    // Only the dollar has an issuer, so only it is paused.
+    let issuer = doomed.run("currency now --code USD --issuer 0").done()["account"].take();
+    let dollars = doomed.run("currency now --code USD --issuer 1").done()["account"].take();
+    doomed.back_up(&doomed.run(&format!("issue --issuer {dollars} --to {dollars} --amount 50 --name a")).done()["height"]);
+    doomed.await_height(&doomed.run("transfer --from 8 --to 9 --amount 1").done()["height"]);
+    doomed.recover(&ALL);
+    let submit = |payer| {
+        let rows = format!("from,to,amount\n{dollars},{issuer},5\n{payer},20,7\n");
+        doomed.net.folder.write(&format!("{payer}.csv"), &rows);
+        doomed.run(&format!("submit {payer}.csv --name wages --results {payer}.out"))
+    };
+    for _ in 0..2 {
+        submit(6).fails(1, "has been paused");
+        assert_eq!(doomed.run("balance 20").done()["balance"], 1007);
+    }
+    assert_eq!(submit(7).json["error"], "conflict");
+    doomed.run("currency resume USD").done();
+    assert_eq!(submit(6).done()["repeats"], 1);
+    assert_eq!(doomed.run(&format!("balance {issuer}")).done()["balance"], 5);
+}

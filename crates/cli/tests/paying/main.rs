@@ -18,6 +18,7 @@ mod mixed;
 mod names;
 mod one_name;
 mod output;
+mod pruned;
 mod raw_reruns;
 mod repeats;
 mod settling;

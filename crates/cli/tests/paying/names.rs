@@ -218,8 +218,7 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
         calendar.spawn(&format!("submit {payer}.csv --name bonus"))
     };
     let errors = [1, 2].map(rival).map(|job| Ran::of(job).json["error"].clone());
-    // The loser may have no proof of its loss until the winner has paid at the payer that they share.
-    let has_lost = |error: &serde_json::Value| error == "conflict" || error == "undecided";
+    let has_lost = |error: &serde_json::Value| error == "conflict";
     let loser = 1 + errors.iter().position(has_lost).expect("neither has lost");
     assert_eq!(errors[2 - loser], "out_of_names");
     // A third comes when every id of theirs is forgotten.

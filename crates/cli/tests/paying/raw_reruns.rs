@@ -1,9 +1,11 @@
 //! Reruns that the ledger refuses from version 4 on. Before that, only the commands and libraries do.
 
-use switchyard_client::{Client, Job, Keys};
+use std::time::Duration;
+
+use switchyard_client::{Cause, Client, Error, Job, Keys};
 use switchyard_types::*;
 
-use crate::fixture::Net;
+use crate::fixture::{Net, PATIENCE};
 use crate::{OPENING, balance};
 
 fn line(operation: Operation, from: u32) -> Line {
@@ -13,10 +15,10 @@ fn line(operation: Operation, from: u32) -> Line {
     )
 }
 
-async fn send_raw(client: &Client, keys: &dyn Keys, job: Job) {
+async fn send_raw(client: &Client, keys: &dyn Keys, job: Job) -> Option<Error> {
     let (name, action) = job.cut(0..1).unwrap();
     let signed = client.sign_with(client.terms(), keys, Some(name), action).await.unwrap();
-    client.submit(&signed, None).await.ok();
+    client.submit(&signed, None).await.err()
 }
 
 #[test]
@@ -72,7 +74,45 @@ fn issue_again(net: Net, meanwhile: impl FnOnce(&Net)) {
     meanwhile(&net);
     let issuer = net.folder.run("currency now --code EUR --issuer 1").done()["account"].as_u64().unwrap();
     net.folder.with_client(async |client, keys| {
-        send_raw(&client, &*keys, Job::new("funding", [line(Operation::Issue, issuer as u32)])).await;
+        let refusal =
+            send_raw(&client, &*keys, Job::new("funding", [line(Operation::Issue, issuer as u32)])).await;
+        assert!(refusal.as_ref().is_some_and(|error| error.is_refusal(Cause::Used)), "{refusal:?}");
     });
     assert_eq!(balance(&net.folder, 20), OPENING + 100, "one name has issued twice");
+}
+
+/// Whether a list that issues ends within twice its `timeout`, if its issuer was named after two million accounts were opened.
+fn issues_in_time(version: FormatVersion, timeout: Duration, meanwhile: &[&str]) -> bool {
+    let Net { folder, processes: _running } = &Net::in_version(version, 4, OPENING);
+    meanwhile.iter().for_each(|line| _ = folder.run(line).done());
+    let key = crate::new_key(folder, "own.key");
+    for (order, member) in (0..32).zip((0..4).cycle()) {
+        folder
+            .run(&format!("account open --member {member} --count 65536 --name {order} --public-key {key}"))
+            .done();
+    }
+    let issuer =
+        folder.run("currency now --code EUR --issuer 1 --existing-money").done()["account"].as_u64().unwrap();
+    folder.with_client(async |client, keys| {
+        let (client, list) =
+            (client.with_timeout(timeout), Job::new("funding", [line(Operation::Issue, issuer as u32)]));
+        let end = tokio::time::timeout(2 * timeout, client.pay_list(keys, &list)).await;
+        end.map(|results| assert!(results.unwrap().is_success())).is_ok()
+    })
+}
+
+#[test]
+fn an_issuer_that_is_named_in_version_4_searches_no_accounts_that_were_opened_since_the_one_before() {
+    let meanwhile = ["currency now --code EUR --issuer 0 --existing-money", "upgrade now --to 4"];
+    assert!(issues_in_time(FormatVersion::V3, PATIENCE / 2, &meanwhile));
+}
+
+/// A known issue. The search takes minutes, so a fast machine cannot pass by chance.
+#[test]
+#[should_panic(expected = "the search outlasts the timeout")]
+fn an_issuer_that_is_named_before_version_4_issues_within_its_timeout() {
+    assert!(
+        issues_in_time(FormatVersion::V3, Duration::from_secs(2), &[]),
+        "the search outlasts the timeout"
+    );
 }

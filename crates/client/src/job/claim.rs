@@ -7,7 +7,6 @@
 //!
 //! Claims never change, so whatever they prove holds for every later run. A job says `conflict` only on such a proof.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::future::try_join;
@@ -15,8 +14,9 @@ use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::time::{Duration, Instant};
 
+use super::pause::paused;
 use super::{Job, Run, Verdict};
-use crate::{Error, Keys, Proofs};
+use crate::{Error, Keys};
 
 /// A job claims its payers in groups of these sizes, the last of which repeats, and goes on only while it is ahead. Most rivals
 /// meet in a small group. Thousands of conflicting claims would use up the validators' ration for junk, and stall both jobs.
@@ -41,12 +41,8 @@ impl Run {
             self.check(&**keys)?;
             self.job.require_whole_groups(&self.client).await?;
             // The ledger would stop only those of its submissions that issue or redeem.
-            self.job.require_no_former_issue(&self.client).await?;
-            // If this cannot be read, the ledger still stops the payments.
-            if self.meets_a_pause().await.unwrap_or(false) {
-                let detail = "its currency has been paused since a loss, until the issuer resumes it".into();
-                return Err(self.unclaimed(Error::Refused { cause: Cause::Paused, detail }));
-            }
+            self.client.require_no_former_issue(self.label(), self.job.action()).await?;
+            self.require_a_running_payer().await?;
             let claimed = self.claim_payers(keys).await;
             // A single submission makes no claims, and may have used the name meanwhile, for these lines or for others.
             if claimed.as_ref().err().is_none_or(is_about_rivals) {
@@ -55,31 +51,45 @@ impl Run {
             if self.is_new() {
                 claimed?;
                 self.conflict().map_or(Ok(()), Err)?;
+                self.has_won = true;
             }
             self.has_claimed = true;
         }
         Ok(())
     }
 
-    /// Claims pass a pause, and would bind the name of a list that cannot be paid yet.
-    async fn meets_a_pause(&self) -> Result<bool, Error> {
-        if self.client.epochs().newest_recovery().is_none() {
-            return Ok(false);
+    /// Claims pass a pause, and would bind the name of a list that cannot be paid yet. Before version 4 they do not pass.
+    async fn require_a_running_payer(&self) -> Result<(), Error> {
+        let sets = self.paused_sets().await;
+        let are_others_free = self.client.shared.chain.has_reached(FormatVersion::V4, self.generation);
+        match sets.is_empty() || are_others_free && sets.len() < self.job.independent_actors().len() {
+            true => Ok(()),
+            false => Err(self.unclaimed(paused())),
         }
-        let paused =
-            Vec::from_iter(self.client.currencies().await?.into_iter().map(|currency| currency.paused));
-        let stoppable = self.job.action().lines().filter(LineRef::waits_in_a_pause);
-        let actors = Vec::from_iter(BTreeSet::from_iter(stoppable.map(LineRef::actor)));
-        if actors.is_empty() || !paused.contains(&true) {
-            return Ok(false);
+    }
+
+    /// Shows that it has won, at the `actors` that must wait. If that fails, a rival stays undecided until they pay.
+    pub(super) async fn claim_finally(&self, actors: &[usize], keys: &Arc<dyn Keys>) {
+        let payer = |actor: &usize| match self.job.list.actors[*actor].scope {
+            Scope::Account(payer) if self.actors[*actor].verdicts.is_empty() => Some(payer),
+            _ => None,
+        };
+        let payers = Vec::from_iter(actors.iter().filter_map(payer));
+        if self.has_won
+            && !payers.is_empty()
+            && self.client.shared.chain.has_reached(FormatVersion::V4, self.generation)
+        {
+            self.claim_place(FINAL_CLAIM, &payers, keys).await.ok();
         }
-        let accounts = Box::pin(self.client.accounts(&actors, None, Proofs::Checked)).await?.accounts;
-        Ok(accounts.iter().any(|account| paused.get(usize::from(account.currency.0)) == Some(&true)))
     }
 
     /// Fails if the job is new, and another list has claimed its name or a former issuer has used it. It sends nothing.
     pub async fn require_free_name(&self) -> Result<(), Error> {
-        let free = try_join(self.require_no_rival(), self.job.require_no_former_issue(&self.client)).await;
+        let free = try_join(
+            self.require_no_rival(),
+            self.client.require_no_former_issue(self.label(), self.job.action()),
+        )
+        .await;
         self.unless_begun(free.map(drop)).await
     }
 
@@ -89,7 +99,7 @@ impl Run {
         if !self.client.shared.chain.has_reached(FormatVersion::V4, self.generation) {
             return self.require_free_name().await;
         }
-        self.unless_begun(self.job.require_no_unrecorded_issue(&self.client).await).await
+        self.unless_begun(self.client.require_no_unnoted_issue(self.label(), self.job.action()).await).await
     }
 
     /// The ledger also refuses a job that may yet win as a list, which must not be told to take a new name.
@@ -126,6 +136,7 @@ impl Run {
         match claim_standing(own, self.queues(&payers).await?) {
             ClaimStanding::Ahead => Ok(()),
             ClaimStanding::Behind => Err(self.lost()),
+            ClaimStanding::Undecided if self.has_rival_won(&payers).await? => Err(self.lost()),
             ClaimStanding::Undecided => Err(self.undecided()),
         }
     }
@@ -166,7 +177,7 @@ impl Run {
             match claim_standing(job_mark(&self.job.digest), self.queues(payers).await?) {
                 ClaimStanding::Ahead => return Ok(()),
                 ClaimStanding::Behind => return Err(self.lost()),
-                ClaimStanding::Undecided if self.has_rival_paid(payers).await? => return Err(self.lost()),
+                ClaimStanding::Undecided if self.has_rival_won(payers).await? => return Err(self.lost()),
                 ClaimStanding::Undecided => {}
             }
             if Instant::now() >= deadline {
@@ -185,7 +196,7 @@ impl Run {
     ) -> Result<Vec<AccountId>, Error> {
         let claims = Job::new(claim_label(self.label(), place), payers.iter().copied().map(claim_of));
         let mut run = Self::unread(&self.client, &Job { digest: self.job.digest, ..claims }, self.generation);
-        if let Some(error) = run.send(keys, |_| ()).await {
+        if let Some(error) = run.send(run.unfinished_sets().collect(), keys, |_| ()).await {
             return Err(self.unclaimed(error));
         }
         let verdicts = payers.iter().zip(run.results(None).verdicts);
@@ -221,9 +232,11 @@ impl Run {
         Ok(holders(0).await?.into_iter().zip(holders(1).await?).map(ClaimQueue::from))
     }
 
-    async fn has_rival_paid(&self, payers: &[AccountId]) -> Result<bool, Error> {
+    async fn has_rival_won(&self, payers: &[AccountId]) -> Result<bool, Error> {
         let own = job_mark(&self.job.digest);
-        Ok(self.holders(self.label(), payers).await?.into_iter().flatten().any(|job| job != own))
+        let paid = self.holders(self.label(), payers).await?;
+        let won = self.holders(&claim_label(self.label(), FINAL_CLAIM), payers).await?;
+        Ok(paid.into_iter().chain(won).flatten().any(|job| job != own))
     }
 
     fn lost(&self) -> Error {

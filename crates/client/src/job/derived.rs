@@ -5,7 +5,6 @@
 
 use switchyard_types::*;
 
-use super::Job;
 use crate::names::history_unknown;
 use crate::{Cause, Client, Error};
 
@@ -23,8 +22,7 @@ impl Client {
         let Some(Name { label, job, .. }) = &content.name else { return Ok(()) };
         let mut reserved = reservation_of(label);
         if reserved.is_none() && content.lines().any(|line| line.changes_supply()) {
-            let job = Job::of(label, content.action.clone());
-            reserved = match Box::pin(job.require_no_unrecorded_issue(self)).await {
+            reserved = match Box::pin(self.require_no_unnoted_issue(label, &content.action)).await {
                 Err(error) if !error.is_refusal(Cause::Used) => return Err(error),
                 free => free.err(),
             };

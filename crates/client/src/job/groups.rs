@@ -1,9 +1,10 @@
 //! Keeps a retry from settling a part of a linked group.
 //!
-//! Only the first try's receipt shows its groups. Once that is pruned, the outcomes under the name still show that each
-//! `linked_failed` line was linked to its neighbours, as far as the one line of its group that has a refusal of its own.
+//! The first try's receipt shows its groups, and from version 4 on so does a [note](Note::RefusedGroups). If an earlier block is
+//! pruned, the outcomes under the name still show that each `linked_failed` line was linked to its neighbours, as far as the one
+//! line of its group that has a refusal of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_types::*;
@@ -12,6 +13,21 @@ use super::{Job, LineResult};
 use crate::{Client, Error};
 
 const RECEIPTS_AT_ONCE: usize = 16;
+
+/// Where the chain has a submission of the first try.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Sent {
+    height: Height,
+    index: u32,
+    scope: Scope,
+    id: SubmissionId,
+}
+
+impl Sent {
+    fn of(LineResult { height, index, position, scope, id, .. }: LineResult) -> Self {
+        Self { height, index: index - position, scope, id }
+    }
+}
 
 /// What is known of one submission of the first try, by the positions of its lines.
 #[derive(Default)]
@@ -26,11 +42,8 @@ impl FirstTry {
         self.retried.get(&position).map(|(_, group)| *group)
     }
 
-    fn splits_at(&self, position: u32, sent: &[LineRef]) -> bool {
-        let is_cut_after = |at: u32| {
-            sent.get(at as usize).is_some_and(|line| line.detail.linked)
-                && self.group(at) != self.group(at + 1)
-        };
+    fn splits_at(&self, position: u32, linked: &BTreeSet<u32>) -> bool {
+        let is_cut_after = |at: u32| linked.contains(&at) && self.group(at) != self.group(at + 1);
         (position.saturating_sub(1)..=position).any(is_cut_after)
     }
 
@@ -52,35 +65,52 @@ impl Client {
     pub async fn line_without_its_group(&self, job: &Job) -> Result<Option<usize>, Error> {
         let (refusals, known) = self.refusals_among(job).await?;
         let (mut tries, mut group) = (BTreeMap::<_, FirstTry>::new(), 0);
-        for (place, LineResult { scope, id, position, .. }) in refusals.into_iter().enumerate() {
-            tries.entry((scope, id)).or_default().retried.insert(position, (place, group));
+        for (place, line) in refusals.into_iter().enumerate() {
+            tries.entry(Sent::of(line)).or_default().retried.insert(line.position, (place, group));
             group += usize::from(!job.is_linked(place));
         }
-        for LineResult { scope, id, position, outcome, .. } in known {
-            tries.entry((scope, id)).and_modify(|first| _ = first.outcomes.insert(position, outcome));
+        for line in known {
+            tries
+                .entry(Sent::of(line))
+                .and_modify(|first| _ = first.outcomes.insert(line.position, line.outcome));
         }
         // Versions 1 and 2 had no groups.
         tries.retain(|_, first| !first.outcomes.is_empty());
-        let finding =
-            Vec::from_iter(tries.into_iter().map(|((scope, id), first)| self.split_in(scope, id, first)));
+        let finding = Vec::from_iter(tries.into_iter().map(|(sent, first)| self.split_in(sent, first)));
         let found: Vec<_> = stream::iter(finding).buffered(RECEIPTS_AT_ONCE).try_collect().await?;
         Ok(found.into_iter().flatten().min())
     }
 
-    async fn split_in(
-        &self,
-        scope: Scope,
-        id: SubmissionId,
-        first: FirstTry,
-    ) -> Result<Option<usize>, Error> {
-        let receipt = match Box::pin(self.recorded_receipt(scope, &Lookup::Id(id))).await {
-            Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => None,
-            receipt => Some(receipt?),
-        };
-        let sent = receipt.as_ref().map(|receipt| Vec::from_iter(receipt.entry().submission.content.lines()));
+    async fn split_in(&self, sent: Sent, first: FirstTry) -> Result<Option<usize>, Error> {
+        let linked = Box::pin(self.linked_lines(sent)).await?;
         let is_split =
-            |at: u32| sent.as_ref().map_or_else(|| first.may_split_at(at), |sent| first.splits_at(at, sent));
+            |at| linked.as_ref().map_or_else(|| first.may_split_at(at), |all| first.splits_at(at, all));
         Ok(first.retried.iter().find(|(at, _)| is_split(**at)).map(|(_, (place, _))| *place))
+    }
+
+    /// The positions of the refused lines that were linked to the next, unless nothing shows them any more.
+    async fn linked_lines(
+        &self,
+        Sent { height, index, scope, id }: Sent,
+    ) -> Result<Option<BTreeSet<u32>>, Error> {
+        let is_noted = self.shared.chain.version_at(&self.network().genesis, height) >= FormatVersion::V4;
+        // One validator can prove a receipt, but not that there is no note.
+        if !is_noted || self.only.is_some() {
+            match self.recorded_receipt(scope, &Lookup::Id(id)).await {
+                Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {}
+                receipt => {
+                    let receipt = receipt?;
+                    let lines = (0..).zip(receipt.entry().submission.content.lines());
+                    return Ok(Some(
+                        lines.filter(|(_, line)| line.detail.linked).map(|(at, _)| at).collect(),
+                    ));
+                }
+            }
+        }
+        Ok(match self.unbound().note(Note::RefusedGroups { height, index }).await? {
+            Some(cut) => Some(cut.results.iter().map(|(at, _)| at - index).collect()),
+            None => is_noted.then(BTreeSet::new),
+        })
     }
 }
 
@@ -125,7 +155,7 @@ mod tests {
         }
     }
 
-    /// A known issue: a name shows only its own payer's lines.
+    /// A known issue of tries from before version 4: a name shows only its own payer's lines.
     #[test]
     #[should_panic(expected = "the group is split")]
     fn outcomes_alone_show_that_a_group_lacks_another_payers_line() {

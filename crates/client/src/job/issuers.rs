@@ -1,123 +1,142 @@
 //! Keeps a new issuer from issuing or redeeming again what a former one has.
 //!
-//! A name counts in one account, and each motion that names an issuer opens a new one. From version 4 on, the ledger
-//! records such names by currency too. Earlier ones must be sought. Each former issuer is a founding one, or an account that was
-//! opened after the genesis and before the present issuer's.
+//! A name counts in one account, and each motion that names an issuer opens a new one. From version 4 on, the ledger notes
+//! such names by currency too, and each issuer's predecessor. Earlier names must be sought. An issuer of that time is the
+//! founding one, or an account that was opened after the genesis and no later than the last issuer of that time.
 
+use std::collections::BTreeSet;
+
+use futures_util::future::try_join_all;
 use switchyard_api::Cause;
 use switchyard_types::*;
 
-use super::{Job, LineResult, refused_label};
+use super::{LineResult, refused_label};
 use crate::{Client, Error};
 
-impl Job {
-    /// The mark that it would have with `former` in the place of `issuer`.
-    fn mark_under(&self, issuer: AccountId, former: AccountId, is_payee_too: bool) -> [u8; 8] {
-        let moved = |line: LineRef| {
-            let mut line = line.to_line();
-            let Transfer { from, to, .. } = &mut line.transfer;
-            let is_payee_too = is_payee_too || line.detail.operation == Operation::Redeem;
-            let accounts = [Some(from), is_payee_too.then_some(to)].into_iter().flatten();
-            accounts.filter(|account| **account == issuer).for_each(|account| *account = former);
-            line
-        };
-        job_mark(&Self::new("", self.action().lines().map(moved)).digest)
+fn issuers_in(action: &Action) -> BTreeSet<AccountId> {
+    action.lines().filter(LineRef::changes_supply).map(LineRef::actor).collect()
+}
+
+fn used(label: &str, former: AccountId, height: Height) -> Error {
+    let detail = format!(
+        "the name {label:?} has taken effect in block {height}, when account {former} was the issuer, so nothing was done \
+         now. To see that result, run it again with that account as the issuer"
+    );
+    Error::Refused { cause: Cause::Used, detail }
+}
+
+impl Client {
+    /// Fails if another issuer has issued or redeemed under the name `label`, in a currency in which `action` does so.
+    pub(super) async fn require_no_former_issue(&self, label: &str, action: &Action) -> Result<(), Error> {
+        self.require_no_noted_issue(label, action).await?;
+        self.require_no_unnoted_issue(label, action).await
     }
 
-    /// The error for a job that the ledger calls overtaken although its own name has not got on.
-    pub(super) async fn former_issue(&self, client: &Client) -> Option<Error> {
-        self.action().lines().find(LineRef::changes_supply)?;
-        // The search only adds the former issuer's account, and can be long.
-        match tokio::time::timeout(client.hasty().timeout, self.require_no_former_issue(client)).await {
-            Ok(Err(error)) if error.is_refusal(Cause::Used) => Some(error),
-            _ => client.only.is_none().then(|| Error::Refused {
-                cause: Cause::Used,
-                detail: format!(
-                    "the name {:?} has taken effect under a former issuer, so nothing was done now. Do not run it again under a \
-                     new name",
-                    self.label
-                ),
-            }),
+    /// The ledger calls a submission overtaken if another issuer has used its name. That would invite its sender to go on.
+    pub(crate) async fn explain_overtaken(&self, content: &Content, error: Error) -> Error {
+        let Some(name) = &content.name else { return error };
+        match self.require_no_noted_issue(&name.label, &content.action).await {
+            Ok(()) => error,
+            Err(used) if used.is_refusal(Cause::Used) => used,
+            Err(unread) => Error::Unknown {
+                last: None,
+                detail: format!("its name has been used, and it could not be read by which issuer: {unread}"),
+            },
         }
     }
 
-    /// As [`Self::require_no_former_issue`], unless the ledger has recorded every issue.
-    pub(super) async fn require_no_unrecorded_issue(&self, client: &Client) -> Result<(), Error> {
-        match client.network().genesis.format_version() < FormatVersion::V4 {
-            true => self.require_no_former_issue(client).await,
-            false => Ok(()),
-        }
-    }
-
-    /// Fails if a former issuer has issued or redeemed under the job's name.
-    pub(super) async fn require_no_former_issue(&self, client: &Client) -> Result<(), Error> {
-        let genesis = &client.network().genesis;
-        let founding = Vec::from_iter(genesis.currencies.iter().filter_map(|currency| currency.issuer));
-        let mut issuers =
-            Vec::from_iter(self.action().lines().filter(LineRef::changes_supply).map(|line| line.actor()));
-        issuers.retain(|issuer| !founding.contains(issuer));
+    async fn require_no_noted_issue(&self, label: &str, action: &Action) -> Result<(), Error> {
+        let issuers = &issuers_in(action);
         if issuers.is_empty() {
             return Ok(());
         }
-        for (number, currency) in client.currencies().await?.into_iter().enumerate() {
+        let check = |stem: String| async move {
+            let mut slot = 0;
+            while let Some(cut) = self.note(Note::Issue { stem: &stem, slot }).await? {
+                if let Scope::Account(former) = cut.scope {
+                    for issuer in issuers.iter().filter(|issuer| **issuer != former) {
+                        if self.currency_of(*issuer).await? == self.currency_of(former).await? {
+                            return Err(used(label, former, cut.height));
+                        }
+                    }
+                }
+                slot += 1;
+            }
+            Ok(())
+        };
+        let checks = Vec::from_iter(stems_of_tries(label).take(Note::STEMS).map(check));
+        try_join_all(checks).await.map(drop)
+    }
+
+    async fn currency_of(&self, account: AccountId) -> Result<CurrencyId, Error> {
+        Ok(self.account(account, None).await?.1.currency)
+    }
+
+    /// As [`Self::require_no_former_issue`], for the issues from before version 4, which the ledger does not heed.
+    pub(super) async fn require_no_unnoted_issue(&self, label: &str, action: &Action) -> Result<(), Error> {
+        let (genesis, mut issuers) = (&self.network().genesis, issuers_in(action));
+        issuers.retain(|issuer| genesis.currencies.iter().all(|currency| currency.issuer != Some(*issuer)));
+        if issuers.is_empty() || genesis.format_version() >= FormatVersion::V4 {
+            return Ok(());
+        }
+        for (number, currency) in self.currencies().await?.into_iter().enumerate() {
             let Some(issuer) = currency.issuer.filter(|issuer| issuers.contains(issuer)) else { continue };
+            let Some(last) = self.last_unnoted_issuer(issuer).await? else { continue };
             let founder = genesis.currencies.get(number).and_then(|currency| currency.issuer);
-            let accounts =
-                Vec::from_iter(founder.into_iter().chain((genesis.account_count()..issuer.0).map(AccountId)));
+            let later = (genesis.account_count()..=last.0).map(AccountId).filter(|its| *its != issuer);
+            let accounts = Vec::from_iter(founder.into_iter().chain(later));
             let scopes = Vec::from_iter(accounts.iter().copied().map(Scope::Account));
-            for (former, state) in
-                accounts.into_iter().zip(client.name_states(&self.label, None, &scopes).await?)
-            {
-                let NameState::Job(job) = state else { continue };
-                let is_likely = Some(former) == founder
-                    || [false, true].iter().any(|too| self.mark_under(issuer, former, *too) == job.job);
-                if usize::from(client.account(former, None).await?.1.currency.0) == number
-                    && let Some(height) = client.supply_change(former, &self.label, is_likely).await?
+            for (former, state) in accounts.into_iter().zip(self.name_states(label, None, &scopes).await?) {
+                if matches!(state, NameState::Job(_))
+                    && usize::from(self.currency_of(former).await?.0) == number
                 {
-                    let detail = format!(
-                        "the name {:?} has taken effect in block {height}, when account {former} was the issuer, so nothing was \
-                         sent. To see that result, run it again with that account as the issuer",
-                        self.label
-                    );
-                    return Err(Error::Refused { cause: Cause::Used, detail });
+                    self.require_no_unnoted_issue_by(former, label).await?;
                 }
             }
         }
         Ok(())
     }
-}
 
-impl Client {
-    /// The block in which `account` has issued or redeemed under `label`, in any try. Anybody can give a job any mark, so
-    /// a success counts without its receipt only if that is pruned, and it `is_likely` to be a former issuer's.
-    async fn supply_change(
-        &self,
-        account: AccountId,
-        label: &str,
-        is_likely: bool,
-    ) -> Result<Option<Height>, Error> {
-        let mut label = label.to_owned();
+    /// Among `issuer` and those before it, the last that was named before version 4.
+    async fn last_unnoted_issuer(&self, mut issuer: AccountId) -> Result<Option<AccountId>, Error> {
+        while let Some(appointment) = self.note(Note::Appointment { issuer }).await? {
+            let Scope::Account(before) = appointment.scope else { return Ok(None) };
+            issuer = before;
+        }
+        Ok(Some(issuer))
+    }
+
+    /// Only a receipt tells an issue from a transfer. So what has settled in a pruned block may have been one.
+    async fn require_no_unnoted_issue_by(&self, account: AccountId, label: &str) -> Result<(), Error> {
+        let is_unnoted =
+            |height| self.shared.chain.version_at(&self.network().genesis, height) < FormatVersion::V4;
+        let mut tried = label.to_owned();
         while let [NameState::Job(job)] =
-            &self.name_states(&label, None, &[Scope::Account(account)]).await?[..]
+            &self.name_states(&tried, None, &[Scope::Account(account)]).await?[..]
         {
-            let mut successes =
-                Vec::from_iter(LineResult::of_job(job).filter(|line| line.outcome.is_success()));
-            successes.dedup_by_key(|line| line.id);
-            for LineResult { scope, id, height, .. } in successes {
+            let mut settled = Vec::from_iter(LineResult::of_job(job));
+            settled.retain(|line| line.outcome == Outcome::Settled && is_unnoted(line.height));
+            settled.dedup_by_key(|line| line.id);
+            for LineResult { scope, id, height, .. } in settled {
                 let receipt = match self.recorded_receipt(scope, &Lookup::Id(id)).await {
-                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) if is_likely => {
-                        return Ok(Some(height));
+                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {
+                        let detail = format!(
+                            "account {account} may have been the issuer, and has used the name {label:?} in block {height}, \
+                             which is pruned. Nothing was sent. Check a statement of that time before you take a new name"
+                        );
+                        return Err(Error::Refused { cause: Cause::Used, detail });
                     }
-                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => continue,
                     receipt => receipt?,
                 };
                 let mut lines = receipt.entry().submission.content.lines().zip(receipt.outcomes());
-                if lines.any(|(line, outcome)| line.changes_supply() && outcome.is_success()) {
-                    return Ok(Some(height));
+                if lines
+                    .any(|(line, its)| line.changes_supply() && line.actor() == account && its.is_success())
+                {
+                    return Err(used(label, account, height));
                 }
             }
-            label = refused_label(&label);
+            tried = refused_label(&tried);
         }
-        Ok(None)
+        Ok(())
     }
 }

@@ -219,9 +219,6 @@ impl Lane {
                         self.is_in_doubt = true;
                         Error::Unknown { last: cause, detail }
                     }
-                    Error::Refused { cause: Cause::Overtaken, .. } => {
-                        Box::pin(job.former_issue(client)).await.unwrap_or(error)
-                    }
                     error => error,
                 });
             }

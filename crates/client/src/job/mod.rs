@@ -20,6 +20,7 @@ mod groups;
 mod issuers;
 mod lane;
 mod old_receipts;
+mod pause;
 mod pay;
 mod rest;
 mod results;

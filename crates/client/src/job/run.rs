@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 
 use super::call::Signed;
 use super::lane::{Bar, Lane, Progress};
+use super::pause::paused;
 use super::{Job, NameFamily, Results, Verdict, refused_label};
 use crate::{Client, Confirmation, Error, Keys};
 
@@ -34,6 +35,10 @@ pub struct Run {
     /// The actors whose next lines have been sent, and may still be included.
     pub(super) in_doubt: Vec<usize>,
     pub(super) has_claimed: bool,
+    /// Its claims have shown that no rival can pay.
+    pub(super) has_won: bool,
+    /// The actors that must wait for midnight, or for the end of a pause.
+    pub(super) waiting: Vec<usize>,
     pub(super) signed: Signed,
 }
 
@@ -83,6 +88,8 @@ impl Run {
             actors,
             in_doubt: Vec::new(),
             has_claimed: false,
+            has_won: false,
+            waiting: Vec::new(),
             signed: Signed::default(),
         }
     }
@@ -113,7 +120,7 @@ impl Run {
             .map(|(_, scope)| scope)
     }
 
-    fn left(&self, actor: usize) -> &[usize] {
+    pub(super) fn left(&self, actor: usize) -> &[usize] {
         self.job.left(actor, &self.actors[actor])
     }
 
@@ -130,7 +137,7 @@ impl Run {
         self.unfinished_sets().try_for_each(|set| self.job.require_one_key(keys, &set))
     }
 
-    fn unfinished_sets(&self) -> impl Iterator<Item = Vec<usize>> {
+    pub(super) fn unfinished_sets(&self) -> impl Iterator<Item = Vec<usize>> {
         self.job
             .independent_actors()
             .into_iter()
@@ -146,7 +153,7 @@ impl Run {
     ) -> Result<Results, Error> {
         self.claim(keys).await?;
         let mut stopped_by = match self.check(&**keys) {
-            Ok(()) => self.send(keys, progress).await,
+            Ok(()) => self.send_what_can_go(keys, progress).await,
             Err(error) => Some(error),
         };
         if let Err(recovery) = self.client.require_generation(self.generation) {
@@ -158,13 +165,28 @@ impl Run {
         Ok(self.results(stopped_by))
     }
 
-    /// Returns why some lines are left. It starts no further payer after a failure that may not be one payer's own.
-    pub(super) async fn send(
+    async fn send_what_can_go(
         &mut self,
         keys: &Arc<dyn Keys>,
         progress: impl Fn(usize) + Clone + Send + 'static,
     ) -> Option<Error> {
-        let mut sets = self.unfinished_sets().collect::<Vec<_>>().into_iter();
+        let stopped = self.paused_sets().await;
+        let sets = self.unfinished_sets().filter(|set| !stopped.contains(set)).collect();
+        self.waiting = stopped.iter().flatten().copied().collect();
+        let stopped_by = self.send(sets, keys, progress).await;
+        self.claim_finally(&self.waiting, keys).await;
+        stopped_by.or_else(|| (!stopped.is_empty()).then(paused))
+    }
+
+    /// Returns why some lines of these `sets` of actors are left. It starts no further payer after a failure that may not be
+    /// one payer's own.
+    pub(super) async fn send(
+        &mut self,
+        sets: Vec<Vec<usize>>,
+        keys: &Arc<dyn Keys>,
+        progress: impl Fn(usize) + Clone + Send + 'static,
+    ) -> Option<Error> {
+        let mut sets = sets.into_iter();
         let shared = Arc::new((self.client.for_bulk(), self.job.clone(), self.generation, keys.clone()));
         let (mut paying, mut in_flight, mut window) = (JoinSet::new(), 0, *WINDOW_LINES.start());
         let (mut stopped_by, mut is_halted) = (None, false);
@@ -192,12 +214,14 @@ impl Run {
             in_flight -= lines;
             window = if was_prompt { window + lines } else { window.saturating_sub(lines) }
                 .clamp(*WINDOW_LINES.start(), *WINDOW_LINES.end());
+            let must_wait = end.as_ref().is_err_and(|error| error.is_refusal(Cause::OutOfNames));
             for (actor, progress) in lane.actors {
+                self.waiting.extend(must_wait.then_some(actor));
                 self.actors[actor] = progress;
                 self.in_doubt.extend(lane.is_in_doubt.then_some(actor));
             }
             if let (Err(error), false) = (end, is_halted) {
-                is_halted = !error.is_refusal(Cause::OutOfNames);
+                is_halted = !must_wait;
                 stopped_by = Some(error);
             }
         }

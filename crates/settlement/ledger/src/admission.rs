@@ -154,7 +154,8 @@ impl State {
         }
         self.use_name(candidate, stamp, index, outcomes);
         if self.follows(FormatVersion::V4) {
-            self.record_issues(&candidate.submission.content, outcomes);
+            self.note_issues(&candidate.submission.content, stamp, index, outcomes);
+            self.note_refused_groups(&candidate.submission.content, stamp, index, outcomes);
             self.record_refused_try(&candidate.submission.content, stamp, outcomes[0]);
         }
     }

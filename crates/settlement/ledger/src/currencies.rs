@@ -7,6 +7,7 @@ use switchyard_types::*;
 
 use crate::accounts::Accounts;
 use crate::lines::{Verdict, require};
+use crate::register::Stamp;
 use crate::state::State;
 
 /// The currencies of a network that starts with these `accounts`.
@@ -115,15 +116,20 @@ impl State {
             .map(|()| Outcome::Opened(AccountId(self.accounts.count)))
     }
 
-    /// Applies a motion that a quorum has approved, and that [`Self::weigh_currency`] has passed.
-    pub fn set_currency(&mut self, motion: &CurrencyMotion) {
+    /// Applies a motion that a quorum has approved, and that [`Self::weigh_currency`] has passed. Its order
+    /// stands at `index` in its block.
+    pub fn set_currency(&mut self, motion: &CurrencyMotion, stamp: Stamp, index: u32) {
         let &CurrencyMotion { currency, exponent, issuer, key, .. } = motion;
-        let issuer = Some(self.accounts.open(Account { currency, ..Account::new(issuer, key, 0) }, 1));
+        let issuer = self.accounts.open(Account { currency, ..Account::new(issuer, key, 0) }, 1);
         if usize::from(currency.0) == self.currencies.len() {
             Arc::make_mut(&mut self.currencies).push(Currency::default());
         }
+        if self.follows(FormatVersion::V4) {
+            let before = self.currency(currency).issuer.map_or(Note::SCOPE, Scope::Account);
+            self.take_note(Note::Appointment { issuer }, before, stamp, [(index, Outcome::Opened(issuer))]);
+        }
         let currency = self.currency_mut(currency);
-        *currency = Currency { code: motion.code.clone(), exponent, issuer, ..*currency };
+        *currency = Currency { code: motion.code.clone(), exponent, issuer: Some(issuer), ..*currency };
         self.governance_mut().motions += 1;
     }
 }

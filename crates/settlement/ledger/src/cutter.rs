@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
 use crate::admission::Admission;
 use crate::entries::Entries;
+use crate::holds::OverdueMoney;
 use crate::lines::Verdict;
 use crate::prepare::{Candidate, Window};
 use crate::register::Stamp;
@@ -20,8 +20,8 @@ struct OpenBlock<'a> {
 }
 
 impl OpenBlock<'_> {
-    fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
-        let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
+    fn after(parent: &Header, time: Timestamp, state: &mut State) -> Self {
+        let stamp = Stamp { height: parent.height.next(), time };
         state.forget_ids(stamp.time);
         state.forget_holds(stamp.time);
         Self { stamp, entries: Entries::default() }
@@ -36,8 +36,8 @@ pub struct Cutter<'a> {
     block: OpenBlock<'a>,
     /// The sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
-    /// What payers get back after the submissions. It is empty before version 4.
-    overdue_money: HashMap<AccountId, u64>,
+    /// There is none before version 4.
+    overdue_money: Option<OverdueMoney>,
     /// The headers whose roots are taken on trust.
     known: &'a [Header],
     execution: Execution,
@@ -54,7 +54,12 @@ impl<'a> Cutter<'a> {
         (proposal, batches): (&'a Proposal, &'a [Batch]),
         known: &'a [Header],
     ) -> Self {
-        let block = OpenBlock::after(newest(versions), proposal, state);
+        let parent = newest(versions);
+        // So the newest block closes the period up to its own time, and a reader needs no further one. A recovery's block
+        // holds no entries.
+        let must_rise = state.follows(FormatVersion::V4) && !proposal.round.is_decided();
+        let earliest = if must_rise { parent.time.next() } else { parent.time };
+        let block = OpenBlock::after(parent, earliest.max(proposal.time), state);
         let execution = Execution::without_blocks(proposal);
         Self {
             state,
@@ -63,7 +68,7 @@ impl<'a> Cutter<'a> {
             batches,
             block,
             unapproved: Vec::new(),
-            overdue_money: HashMap::default(),
+            overdue_money: None,
             known,
             execution,
         }
@@ -134,7 +139,7 @@ impl<'a> Cutter<'a> {
             Err(fate) => return Some(fate),
         };
         let content = &candidate.submission.content;
-        if !self.overdue_money.is_empty() && self.state.needs_overdue_money(content, &self.overdue_money) {
+        if self.overdue_money.as_ref().is_some_and(|money| self.state.needs_overdue_money(content, money)) {
             return Some(Fate::Full);
         }
         self.make_room(content.weight())?;
@@ -150,7 +155,7 @@ impl<'a> Cutter<'a> {
             if parent.next_epoch.is_some() {
                 return None;
             }
-            self.block = OpenBlock::after(parent, self.proposal, self.state);
+            self.block = OpenBlock::after(parent, parent.time, self.state);
         }
         Some(())
     }
@@ -250,7 +255,10 @@ impl<'a> Cutter<'a> {
             MemberOrder::PostContact(ref contact) => state.post_contact(member, contact, stamp.time)?,
             MemberOrder::SetCurrency(ref approved) => {
                 let weighed = state.weigh_currency(&approved.motion)?;
-                self.vote_on(member, approved, weighed, State::set_currency)
+                let index = self.block.entries.transfers() as u32;
+                self.vote_on(member, approved, weighed, |state, motion| {
+                    state.set_currency(motion, stamp, index)
+                })
             }
         })
     }

@@ -373,14 +373,22 @@ fn it_halts_although_its_era_lies_beyond_every_epoch_of_the_recovered_chain() {
     observer.await_exit().fails(2, "a recovery has given up");
 }
 
-/// A known issue: only a new block ends a period, and no observer can ask for one.
 #[test]
-#[should_panic(expected = "the period has not ended on the chain")]
 fn a_client_that_reaches_only_an_observer_gets_a_statement_on_an_idle_network() {
     let Net { folder, processes: _running } = &Net::start(1000);
     folder.run(PAY).done();
     let observer = Observer::ready(folder, "--dir observer");
-    observer.read(folder, "statement --account 1 --since 2020-01-01 --until now --timeout 10").done();
+    let from = |since: &str| {
+        observer
+            .read(folder, &format!("statement --account 1 --since {since} --until now --timeout 10"))
+            .done()
+    };
+    let rows = |statement: &serde_json::Value| statement["rows"].as_array().unwrap().len();
+    let first = from("2020-01-01");
+    let end = &jiff::Timestamp::now().to_string();
+    assert_eq!([rows(&first), rows(&from(end))], [1, 0]);
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+    assert_eq!(rows(&from(end)), 1);
 }
 
 #[test]

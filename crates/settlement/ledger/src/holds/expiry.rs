@@ -28,6 +28,18 @@ pub struct Overdue {
     pub release: Option<Release>,
 }
 
+/// What payers get back only after a proposal's submissions, although its deadline has passed.
+pub enum OverdueMoney {
+    Listed(HashMap<AccountId, u64>),
+    /// Some wait for later proposals. A list of those could be of any length, so all that is held may be overdue.
+    Backlog,
+}
+
+/// How many records a proposal may end. The block before it has the time `since`.
+fn expiries_allowed(since: Timestamp, now: Timestamp) -> usize {
+    ((now - since).as_micros() / SPAN_PER_EXPIRY.as_micros()).clamp(EXPIRIES_MIN, EXPIRIES_MAX) as usize
+}
+
 impl State {
     /// What the proposal is to end after its submissions, in the order of the entries. The block before it has the time
     /// `since`.
@@ -39,30 +51,38 @@ impl State {
             }
             HoldKind::Deal { .. } => None,
         };
-        let earned = (now - since).as_micros() / SPAN_PER_EXPIRY.as_micros();
-        let found = self.holds.overdue(now, earned.clamp(EXPIRIES_MIN, EXPIRIES_MAX) as usize);
+        let found = self.holds.overdue(now, expiries_allowed(since, now));
         let mut overdue: Vec<_> =
             found.into_iter().map(|found| Overdue { found, release: release(found.record) }).collect();
         overdue.sort_by_key(|overdue| overdue.release);
         overdue
     }
 
-    /// What each payer gets back by those releases, unless the proposal's submissions change that.
-    pub fn overdue_money(&mut self, since: Timestamp, now: Timestamp) -> HashMap<AccountId, u64> {
+    pub fn overdue_money(&mut self, since: Timestamp, now: Timestamp) -> Option<OverdueMoney> {
+        let allowed = expiries_allowed(since, now);
+        match self.holds.overdue(now, allowed + 1).len() {
+            0 => return None,
+            count if count > allowed => return Some(OverdueMoney::Backlog),
+            _ => {}
+        }
         let mut money = HashMap::default();
         for release in self.overdue(since, now).into_iter().filter_map(|overdue| overdue.release) {
             *money.entry(release.payer).or_default() += release.amount;
         }
-        money
+        Some(OverdueMoney::Listed(money))
     }
 
     /// Whether a line would lack funds only because `overdue` money is released after the submissions.
-    pub fn needs_overdue_money(&self, content: &Content, overdue: &HashMap<AccountId, u64>) -> bool {
+    pub fn needs_overdue_money(&self, content: &Content, overdue: &OverdueMoney) -> bool {
         use Operation::*;
         let spends = |line: &LineRef| matches!(line.detail.operation, Pay | Hold { .. } | Join(_) | Redeem);
         let mut balances = HashMap::default();
         content.lines().filter(spends).any(|LineRef { transfer: &Transfer { from, amount, .. }, .. }| {
-            let Some(&released) = overdue.get(&from) else { return false };
+            let released = match overdue {
+                OverdueMoney::Listed(money) => money.get(&from).copied(),
+                OverdueMoney::Backlog => self.accounts.get(from).map(|payer| payer.held),
+            };
+            let Some(released @ 1..) = released else { return false };
             let left = balances.entry(from).or_insert_with(|| self.accounts.balance(from));
             let lacking = amount.saturating_sub(*left);
             *left = left.checked_sub(amount).unwrap_or(*left);

@@ -10,4 +10,5 @@ mod table;
 mod tries;
 
 pub use departures::Departures;
+pub use expiry::OverdueMoney;
 pub use table::{HOLD_CELL_BYTES, Holds};

@@ -19,9 +19,13 @@ const SHORT_LIFE_MAX: Duration = Duration::from_secs(300);
 const LABEL: HashDomain = HashDomain::new("switchyard 4 hold label");
 const BLANK: [u8; 8] = [0xff; 8];
 
+/// That of the reference, and that of the payment's identity: its tag, its digest and whether it is a return.
 fn label_marks(hold: &HoldId, Line { transfer, detail }: &Line) -> LabelMarks {
-    let labels = [transfer.reference.as_bytes(), detail.tag.as_ref().map_or(&[][..], |tag| tag)];
-    labels.map(|label| if label.is_empty() { BLANK } else { prefix(LABEL.hash_value(&(hold, label))) })
+    let (reference, identity) = (&transfer.reference, (detail.tag, detail.digest, detail.is_return));
+    [
+        if reference.is_empty() { BLANK } else { prefix(LABEL.hash_value(&(hold, reference))) },
+        if identity == (None, None, false) { BLANK } else { prefix(LABEL.hash_value(&(hold, identity))) },
+    ]
 }
 
 impl State {
@@ -76,7 +80,7 @@ impl State {
     }
 
     /// The hold that a payee's line names, if it can still be answered. The payer's statement shows that line, so it may leave out
-    /// the hold's reference or tag, but have no other.
+    /// the hold's reference or its whole identity, but have no other.
     #[inline(always)]
     fn open_hold(
         &self,

@@ -23,7 +23,7 @@ const TOGETHER: usize = 24;
 /// Where a free cell has a bit for each spare in its group. An id of zeros comes before.
 const SPARES: Range<usize> = 32..40;
 
-/// Short hashes of an open hold's reference and tag. They fill the end of its cell, which only an ended record needs.
+/// Short hashes of an open hold's reference and identity. They fill the end of its cell, which only an ended record needs.
 pub type LabelMarks = [[u8; 8]; 2];
 const LABEL_MARKS: Range<usize> = HOLD_CELL_BYTES - size_of::<LabelMarks>()..HOLD_CELL_BYTES;
 

@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use super::claims::claim_keys;
 use super::issues::issue_stems;
-use super::keys::{issue_key, name_key, rival_key};
+use super::keys::{name_key, note_key, rival_key};
 use super::reading::keys_near;
 use super::retries::first_try_keys;
 use super::{BookRecord, Shelf, Unreadable};
@@ -65,8 +65,9 @@ impl Shelved {
         records.extend(self.find(further)?);
         let mut slot = 0;
         while !stems.is_empty() {
-            records.extend(self.find(stems.iter().map(|stem| issue_key(stem, slot)).collect())?);
-            stems.retain(|stem| records.contains_key(&issue_key(stem, slot)));
+            records
+                .extend(self.find(stems.iter().map(|stem| note_key(Note::Issue { stem, slot })).collect())?);
+            stems.retain(|stem| records.contains_key(&note_key(Note::Issue { stem, slot })));
             slot += 1;
         }
         Ok(Fetched { windows, pages: self.pages, records })

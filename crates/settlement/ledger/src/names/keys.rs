@@ -21,7 +21,6 @@ const NAME: HashDomain = HashDomain::new("switchyard 1 name memo");
 const CUT: HashDomain = HashDomain::new("switchyard 3 name cut");
 const RIVAL: HashDomain = HashDomain::new("switchyard 3 name rival");
 const END: HashDomain = HashDomain::new("switchyard 3 end");
-const ISSUE: HashDomain = HashDomain::new("switchyard 4 issue");
 
 /// No cut holds two multiples of this.
 const SPAN: u32 = SUBMISSION_TRANSFERS_MAX.next_power_of_two() as u32;
@@ -45,9 +44,8 @@ pub fn end_key(id: &Digest) -> Key {
     prefix(END.hash_value(id))
 }
 
-/// That of a currency whose supply has changed under a name with this `stem`.
-pub fn issue_key(stem: &str, slot: u32) -> Key {
-    prefix(ISSUE.hash_value(&(stem, slot)))
+pub fn note_key(note: Note) -> Key {
+    name_key(Note::SCOPE, &note.label(), 0)
 }
 
 /// `lines` must not be empty.

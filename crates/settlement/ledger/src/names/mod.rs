@@ -5,6 +5,7 @@ mod claims;
 mod fetch;
 mod issues;
 mod keys;
+mod notes;
 mod orders;
 mod page;
 mod quota;

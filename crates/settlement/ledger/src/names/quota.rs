@@ -39,7 +39,7 @@ impl Default for NameLimits {
             account_max: 1_000_000,
             member_share: 2_000_000,
             pool: 50_000_000,
-            spare: 1_000,
+            spare: 2_000,
             orders: 1_000_000,
         }
     }

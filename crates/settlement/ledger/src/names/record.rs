@@ -12,7 +12,7 @@ pub enum BookRecord {
     /// Version 1 or 2 wrote it, or the import of their names did.
     Old(OldPart),
     Cut(CutRecord),
-    /// The end of a named hold or deal, or the issuer that has used a name, as its own rules have encoded it.
+    /// The end of a named hold or deal, as its own rules have encoded it.
     End(Vec<u8>),
 }
 

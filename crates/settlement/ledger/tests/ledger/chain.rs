@@ -266,7 +266,11 @@ impl Chain {
                 .map(|batch| BatchRef { id: batch.id(), source: ValidatorId(0) })
                 .collect(),
         });
-        self.execute_proposal(proposal, batches)
+        let step = self.execute_proposal(proposal, batches);
+        // The ledger dates a block later than its parent, although no time has passed.
+        let times = step.execution.headers.iter().map(|header| header.time);
+        self.now = times.filter(|time| *time == self.now.next()).next_back().unwrap_or(self.now);
+        step
     }
 
     pub fn execute_proposal(&mut self, proposal: Proposal, batches: Vec<Batch>) -> Step {

@@ -105,15 +105,16 @@ fn a_deadline_bounds_the_date_of_a_block_and_not_when_it_is_final() {
 
 #[test]
 fn a_retried_accept_never_looks_like_an_expiry() {
-    let mut chain = Chain::new(4);
-    let ids = [None, Some("invoice")].map(|name| place(&mut chain, name));
-    assert_eq!(ids.map(|id| chain.run(accept(id, 100))), [Settled; 2]);
-    chain.wait(Duration::from_secs(75));
-    assert_eq!(ids.map(|id| chain.run(accept(id, 100))), [AlreadyAccepted; 2]);
-    chain.wait(MOMENT);
-    assert_eq!(ids.map(|id| (chain.run(accept(id, 100)), chain.record(&id))), [(UnknownHold, None); 2]);
-    let ends = ids.map(|id| state(chain.ledger.end_of(&id).unwrap()));
-    assert_eq!((ends, chain.position(2)), ([None, Some(HoldState::Accepted { amount: 100 })], (200, 0)));
+    for (name, end) in [(None, None), (Some("invoice"), Some(HoldState::Accepted { amount: 100 }))] {
+        let mut chain = Chain::new(4);
+        let id = place(&mut chain, name);
+        assert_eq!(chain.run(accept(id, 100)), Settled);
+        chain.wait(Duration::from_secs(75));
+        assert_eq!(chain.run(accept(id, 100)), AlreadyAccepted);
+        chain.wait(MOMENT);
+        assert_eq!((chain.run(accept(id, 100)), chain.record(&id)), (UnknownHold, None));
+        assert_eq!((state(chain.ledger.end_of(&id).unwrap()), chain.position(2)), (end, (100, 0)));
+    }
 }
 
 #[test]

@@ -59,6 +59,7 @@ fn every_actor_keeps_its_own_results_for_good_after_they_have_left_memory() {
     let lines =
         [(0, 5), (16, 0), (0, 5), (16, u64::MAX), (16, 5)].map(|(payer, amount)| transfer(payer, 1, amount));
     let first_cut = |chain: &mut Chain| cut_at(chain.pay_all(lines.to_vec()), "wages", 1, &[(0, 2), (0, 4)]);
+    chain.wait(Duration::from_secs(1));
     let (other, first, time) = (chain.pay(2, 1, 5), first_cut(&mut chain), chain.now);
     chain.settle(&[other, first.clone()]);
     use_many_names(&mut chain);

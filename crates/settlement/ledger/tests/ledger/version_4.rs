@@ -205,6 +205,49 @@ fn an_answer_has_its_holds_reference_and_tag_or_none() {
 }
 
 #[test]
+fn an_answer_has_its_holds_digest_and_return_mark_or_no_identity() {
+    let identified = |operation, (tag, digest, is_return): (Option<u8>, Option<u8>, bool)| {
+        let Line { transfer, detail } = labelled(operation, "", tag);
+        Line {
+            transfer,
+            detail: LineDetail { digest: digest.map(|byte| Digest([byte; 32])), is_return, ..detail },
+        }
+    };
+    let placed = (Some(1), Some(1), false);
+    let answers = [
+        placed,
+        (None, None, false),
+        (Some(1), Some(2), false),
+        (None, Some(2), false),
+        (Some(1), Some(1), true),
+    ];
+    let are_taken = in_both(|chain| {
+        answers.map(|answered| {
+            let placing =
+                chain.lines(&[identified(Operation::Hold { until: chain.in_seconds(100) }, placed)]);
+            assert_eq!(chain.outcome(&placing), Held);
+            let hold = placing.content.record_ids()[0].unwrap();
+            chain.run(identified(Operation::Accept { hold, held: 100 }, answered)).is_success()
+        })
+    });
+    assert_eq!(are_taken, [[true; 5], [true, true, false, false, false]]);
+}
+
+#[test]
+fn a_proposal_is_later_than_the_block_before_it_whatever_its_leader_says() {
+    let are_later = in_both(|chain| {
+        let now = chain.now;
+        let [first, second] = [(); 2].map(|()| {
+            chain.now = now;
+            let payment = chain.pay(1, 2, 5);
+            chain.settle(&[payment]).headers[0].time
+        });
+        first < second
+    });
+    assert_eq!(are_later, [false, true]);
+}
+
+#[test]
 fn a_refused_accept_ends_the_earlier_tries_for_good_and_no_later_one() {
     for (gap_ms, delay_s) in [(1, 0), (1, 59), (30_000, 29)] {
         let [old, new] = in_both(|chain| {
@@ -271,9 +314,7 @@ fn a_name_that_has_issued_before_the_activation_binds_later_issuers() {
     assert_ne!(issue(chain, "funding", 48, 1, 5), Fate::Included, "one name has issued twice");
 }
 
-/// A known issue: a proposal looks only at the holds that it may release itself.
 #[test]
-#[should_panic(expected = "it was refused before the release")]
 fn a_payment_waits_for_a_release_that_stands_in_a_backlog() {
     let mut chain = Chain::new(4);
     let holds = chain.lines(&vec![hold(1, 2, 1, chain.in_seconds(100)); 600]);
@@ -281,6 +322,11 @@ fn a_payment_waits_for_a_release_that_stands_in_a_backlog() {
     chain.wait(Duration::from_secs(101));
     let payment = chain.pay(1, 2, OPENING_BALANCE);
     assert_eq!(chain.fate(&payment), Fate::Full, "it was refused before the release");
+    let hopeless = chain.pay(1, 2, OPENING_BALANCE + 1);
+    assert_eq!(chain.outcome(&hopeless), InsufficientFunds);
+    chain.wait(Duration::from_secs(1));
+    chain.settle(&[]);
+    assert_eq!(chain.outcome(&payment), Settled);
 }
 
 #[test]

@@ -252,7 +252,9 @@ impl Model {
 
     fn open(&mut self, proposal: &Proposal, part: u32) {
         let header = &mut self.header;
-        (header.height, header.time) = (header.height.next(), header.time.max(proposal.time));
+        let rises = part == 0 && self.epoch.version >= FormatVersion::V4 && !proposal.round.is_decided();
+        header.height = header.height.next();
+        header.time = Timestamp(header.time.0 + u64::from(rises)).max(proposal.time);
         (header.epoch, header.sequence, header.part) = (self.epoch.number, proposal.sequence, part);
         (header.entries, header.transfers, header.next_epoch) = (0, 0, None);
         header.protocol = Some(self.epoch.protocol.clone());

@@ -1,0 +1,122 @@
+//! Retries and reruns whose first try stands in a block that every validator has pruned.
+
+use std::process::Stdio;
+use std::time::Instant;
+
+use switchyard_harness::testnet::Spec;
+use switchyard_types::*;
+
+use crate::fixture::{Folder, Net, PATIENCE};
+use crate::{OPENING, balance, new_key};
+
+fn pruning_net(version: FormatVersion) -> Net {
+    let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+    (spec.version, spec.test.opening_balance, spec.prune_after_seconds) =
+        (version, OPENING, 1.try_into().ok());
+    let mut net = Net::write(&spec);
+    net.folder.is_miniature = true;
+    for validator in 0..4 {
+        let mut command = net.folder.command(&format!("node --config validator-{validator}/config.toml"));
+        command.stderr(Stdio::null());
+        net.processes.start_as(ValidatorId(validator), command).unwrap();
+    }
+    net.folder.await_status(|status| status["voters"] == 4);
+    net
+}
+
+/// Pays others until every block so far is pruned.
+fn prune(folder: &Folder) {
+    let newest = folder.run("transfer --from 50 --to 60 --amount 1").done()["height"].take();
+    let is_pruned =
+        |validator| folder.run(&format!("block {newest} --validator {validator}")).json["error"] == "pruned";
+    folder.write("filler.csv", &format!("from,to,amount\n{}", "50,60,1\n".repeat(100)));
+    let (deadline, mut round) = (Instant::now() + PATIENCE, 0);
+    while !(0..4).all(is_pruned) {
+        assert!(Instant::now() < deadline, "block {newest} is still held");
+        round += 1;
+        folder.run(&format!("submit filler.csv --name filler-{newest}-{round}")).done();
+    }
+}
+
+/// Account 1's line has failed, and account 3's with it.
+fn retry_one_leg_of_a_swap(version: FormatVersion) -> Net {
+    let net = pruning_net(version);
+    let (folder, key) = (&net.folder, new_key(&net.folder, "firm.key"));
+    [1, 3]
+        .iter()
+        .for_each(|payer| _ = folder.run(&format!("account rekey {payer} --public-key {key}")).done());
+    folder.write("swap.csv", "from,to,amount,linked_group\n1,99999,5,a\n3,21,5,a\n");
+    assert_eq!(
+        folder.run("submit swap.csv --name swap --key firm.key --results results.csv").json["refused"],
+        2
+    );
+    folder.run("transfer --from 5 --to 99999 --amount 5 --name alone").fails(1, "");
+    prune(folder);
+    let retry = folder.run("transfer --from 1 --to 20 --amount 5 --name swap --retry --key firm.key");
+    assert_eq!(balance(folder, 20), OPENING, "one leg has settled alone");
+    retry.fails(2, "only together with other lines");
+    net
+}
+
+#[test]
+fn a_retry_keeps_a_pruned_group_of_several_payers_whole() {
+    let mut net = retry_one_leg_of_a_swap(FormatVersion::V4);
+    let bound = "transfer --from 1 --to 20 --amount 5 --name swap --retry --key firm.key --validator 1";
+    net.folder.run(bound).fails(2, "only together with other lines");
+    // Neither retry needs a receipt, so neither waits for a validator that may hold one.
+    net.processes.kill(ValidatorId(3));
+    let folder = &net.folder;
+    folder.write("mended.csv", &folder.read("results.csv").replace(",99999,", ",20,"));
+    assert_eq!(folder.run("submit mended.csv --only-refused --key firm.key").done()["settled"], 2);
+    folder.run("transfer --from 5 --to 22 --amount 5 --name alone --retry").done();
+}
+
+/// A known issue: version 3 kept nothing of a group but its payers' own outcomes.
+#[test]
+#[should_panic(expected = "one leg has settled alone")]
+fn a_retry_keeps_a_pruned_group_from_before_version_4_whole() {
+    retry_one_leg_of_a_swap(FormatVersion::V3);
+}
+
+fn name_an_issuer(folder: &Folder) -> u64 {
+    folder.run("currency now --code EUR --issuer 0 --existing-money").done()["account"].as_u64().unwrap()
+}
+
+#[test]
+fn a_pruned_issue_from_before_version_4_binds_later_issuers_although_its_lines_change() {
+    let mut net = pruning_net(FormatVersion::V3);
+    let folder = &net.folder;
+    name_an_issuer(folder);
+    folder.run("issue --to 20 --amount 100 --name funding").done();
+    let second = name_an_issuer(folder);
+    prune(folder);
+    let issue = |folder: &Folder, issuer, name| {
+        folder.run(&format!("issue --issuer {issuer} --to 20 --amount 101 --name {name}"))
+    };
+    issue(folder, second, "funding").fails(1, "may have been the issuer");
+    folder.run("upgrade now --to 4").done();
+    // From now on the ledger tells a transfer from an issue.
+    folder.run(&format!("transfer --from 5 --to {second} --amount 9")).done();
+    folder.run(&format!("transfer --from {second} --to 5 --amount 9 --name rent")).done();
+    let third = name_an_issuer(folder);
+    prune(folder);
+    net.processes.kill(ValidatorId(3));
+    issue(&net.folder, third, "funding").fails(1, "may have been the issuer");
+    issue(&net.folder, third, "rent").done();
+    assert_eq!(balance(&net.folder, 20), OPENING + 201);
+}
+
+/// A known issue: nothing shows any more that the account was no issuer.
+#[test]
+#[should_panic(expected = "the name is refused")]
+fn a_customers_pruned_transfer_from_before_version_4_leaves_its_name_to_the_issuer() {
+    let Net { folder, processes: _running } = &pruning_net(FormatVersion::V3);
+    folder.run(&format!("account open --member 1 --public-key {}", new_key(folder, "own.key"))).done();
+    folder.run("transfer --from 5 --to 100 --amount 9").done();
+    folder.run("transfer --from 100 --to 5 --amount 9 --name monday --key own.key").done();
+    name_an_issuer(folder);
+    prune(folder);
+    let issued = folder.run("issue --to 20 --amount 100 --name monday");
+    assert_ne!(issued.json["error"], "used", "the name is refused");
+    issued.done();
+}

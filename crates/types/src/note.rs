@@ -1,0 +1,32 @@
+//! What the ledger notes for good about its blocks, from version 4 on, since the blocks themselves are pruned.
+//!
+//! A note stands in the book of names as a job of one [cut](IncludedCut), in a scope for which no key signs. So it is stored,
+//! fetched and read as any name is.
+
+use borsh::BorshSerialize;
+use switchyard_crypto::HashDomain;
+
+use crate::*;
+
+const NOTE: HashDomain = HashDomain::new("switchyard 4 note");
+
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub enum Note<'a> {
+    /// The named submission at this place had linked groups that were refused. The cut has each of their lines but the last.
+    RefusedGroups { height: Height, index: u32 },
+    /// The cut's scope has changed its currency's supply under a name with this [stem](stems_of_tries). The currencies fill
+    /// the slots in turn.
+    Issue { stem: &'a str, slot: u32 },
+    /// A motion has named this issuer. The cut's scope is the one before it, or [`Note::SCOPE`] if there was none.
+    Appointment { issuer: AccountId },
+}
+
+impl Note<'_> {
+    pub const SCOPE: Scope = Scope::Member(NO_MEMBER);
+    /// So many stems bind a job's issues. They cover at least its first 13 tries.
+    pub const STEMS: usize = 4;
+
+    pub fn label(&self) -> String {
+        hex::encode(NOTE.hash_value(self).0)
+    }
+}
