@@ -81,7 +81,7 @@ fn issue_again(net: Net, meanwhile: impl FnOnce(&Net)) {
     assert_eq!(balance(&net.folder, 20), OPENING + 100, "one name has issued twice");
 }
 
-/// Whether a list that issues ends within twice its `timeout`, if its issuer was named after two million accounts were opened.
+/// Whether a list that issues is paid within twice its `timeout`, if its issuer was named after two million accounts were opened.
 fn issues_in_time(version: FormatVersion, timeout: Duration, meanwhile: &[&str]) -> bool {
     let Net { folder, processes: _running } = &Net::in_version(version, 4, OPENING);
     meanwhile.iter().for_each(|line| _ = folder.run(line).done());
@@ -96,8 +96,10 @@ fn issues_in_time(version: FormatVersion, timeout: Duration, meanwhile: &[&str])
     folder.with_client(async |client, keys| {
         let (client, list) =
             (client.with_timeout(timeout), Job::new("funding", [line(Operation::Issue, issuer as u32)]));
-        let end = tokio::time::timeout(2 * timeout, client.pay_list(keys, &list)).await;
-        end.map(|results| assert!(results.unwrap().is_success())).is_ok()
+        match tokio::time::timeout(2 * timeout, client.pay_list(keys, &list)).await {
+            Err(_) | Ok(Err(Error::Unavailable { .. })) => false,
+            Ok(results) => results.unwrap().is_success(),
+        }
     })
 }
 
