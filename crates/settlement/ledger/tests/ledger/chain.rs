@@ -268,8 +268,9 @@ impl Chain {
         });
         let step = self.execute_proposal(proposal, batches);
         // The ledger dates a block later than its parent, although no time has passed.
-        let times = step.execution.headers.iter().map(|header| header.time);
-        self.now = times.filter(|time| *time == self.now.next()).next_back().unwrap_or(self.now);
+        if step.execution.headers.first().is_some_and(|first| first.time == self.now.next()) {
+            self.now = self.now.next();
+        }
         step
     }
 
