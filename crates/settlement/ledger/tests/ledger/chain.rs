@@ -266,7 +266,12 @@ impl Chain {
                 .map(|batch| BatchRef { id: batch.id(), source: ValidatorId(0) })
                 .collect(),
         });
-        self.execute_proposal(proposal, batches)
+        let step = self.execute_proposal(proposal, batches);
+        // The ledger dates a block later than its parent, although no time has passed.
+        if step.execution.headers.first().is_some_and(|first| first.time == self.now.next()) {
+            self.now = self.now.next();
+        }
+        step
     }
 
     pub fn execute_proposal(&mut self, proposal: Proposal, batches: Vec<Batch>) -> Step {
