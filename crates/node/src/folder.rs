@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use switchyard_client::{FileError, Network};
 use switchyard_gateway::Tls;
-use switchyard_replica::Disks;
+use switchyard_replica::{Disks, MARK_FILE};
 use switchyard_transport::Wan;
 use switchyard_types::*;
 
@@ -15,13 +15,31 @@ use crate::{ApiTls, CONFIG_FILE, Config, NodeError, founding};
 /// Writes `config.toml`, the mark and the data of a validator that has never signed. The key file and the
 /// genesis file are the caller's to write first, and `genesis` must have passed its check.
 pub fn set_up(folder: &Path, config: &Config, genesis: &Genesis) -> Result<(), NodeError> {
-    switchyard_client::create_folder(folder)?;
-    let Config { data, mark_folder, genesis: genesis_file, .. } = config.clone().within(folder);
-    let disks = open_disks(&data, &mark_folder)?;
-    switchyard_replica::set_up(&disks, genesis)?;
-    founding::keep(&genesis_file, genesis, &disks)?;
-    // The configuration comes last, so a folder that has one is whole.
-    config.create(&folder.join(CONFIG_FILE))
+    FirstSetUp::begin(folder, config, genesis)?.finish(folder, config, genesis)
+}
+
+/// The sole use of a folder in which no validator has ever started. Meanwhile its other files can safely be replaced.
+pub struct FirstSetUp(Disks);
+
+impl FirstSetUp {
+    pub fn begin(folder: &Path, config: &Config, genesis: &Genesis) -> Result<Self, NodeError> {
+        switchyard_client::create_folder(folder)?;
+        let Config { data, mark_folder, .. } = config.clone().within(folder);
+        let disks = open_disks(&data, &mark_folder)?;
+        switchyard_replica::set_up(&disks, genesis)?;
+        Ok(Self(disks))
+    }
+
+    pub fn finish(self, folder: &Path, config: &Config, genesis: &Genesis) -> Result<(), NodeError> {
+        founding::keep(&config.clone().within(folder).genesis, genesis, &self.0)?;
+        // The configuration comes last, so a folder that has one is whole.
+        config.create(&folder.join(CONFIG_FILE))
+    }
+}
+
+/// Whether a validator has been set up or has run in the folder, wherever its configuration is now.
+pub fn has_mark(folder: &Path, config: &Config) -> bool {
+    config.clone().within(folder).mark_folder.join(MARK_FILE).exists()
 }
 
 /// The data shows every payment and balance, so only its owner can enter a new data folder.

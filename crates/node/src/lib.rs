@@ -50,7 +50,7 @@ mod workers;
 pub use config::*;
 pub use descriptors::allow_many_files;
 pub use error::NodeError;
-pub use folder::set_up;
+pub use folder::{FirstSetUp, has_mark, set_up};
 pub use interposer::{Direct, Interposer};
 pub use last_words::has_logged_stop;
 pub use listen::listen;

@@ -8,7 +8,7 @@ use switchyard_client::{
 };
 use switchyard_node::ports::Host;
 use switchyard_node::tls::{Identity, KeySource};
-use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
+use switchyard_node::{ApiTls, CONFIG_FILE, Config, FirstSetUp, Listen, has_mark};
 use switchyard_types::*;
 
 use super::genesis::Draft;
@@ -85,6 +85,14 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         config.key = fs::canonicalize(key).map_err(|error| Failure::file(key, error))?;
     }
 
+    // A mark and a first record would claim of a replacement that it has never voted.
+    let first = match args.replace {
+        None => Some(FirstSetUp::begin(&args.dir, &config, &network.genesis)?),
+        Some(_) if has_mark(&args.dir, &config) => {
+            return Err(Failure::file(&args.dir, "it has a validator's mark: use a new folder"));
+        }
+        Some(_) => None,
+    };
     let clients = write_client_folder(&args.dir, &network, &config)?;
     write_genesis(&args.dir.join(&config.genesis), &network.genesis)?;
     if let Some(checkpoint) = &network.checkpoint {
@@ -93,11 +101,9 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     if args.tls || !config.listen.api.ip().is_loopback() || !hosts.iter().all(Host::is_loopback) {
         config.api_tls = Some(write_credentials(&args.dir, &format!("validator {member}"), host)?);
     }
-    if args.replace.is_some() {
-        // A mark and a first record would claim that this validator has never voted.
-        config.create(&config_path)?;
-    } else {
-        switchyard_node::set_up(&args.dir, &config, &network.genesis)?;
+    match first {
+        Some(first) => first.finish(&args.dir, &config, &network.genesis)?,
+        None => config.create(&config_path)?,
     }
     let (fingerprint, tls) = (network.genesis.id(), config.api_tls.is_some());
     let (config, net) = (config_path.display().to_string(), clients.display().to_string());

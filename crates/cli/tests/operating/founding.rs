@@ -116,6 +116,24 @@ fn only_a_first_set_up_claims_never_to_have_voted() {
     assert!(folder.path("first/mark").exists() && !folder.path("second/mark").exists());
 }
 
+#[test]
+fn a_used_folder_whose_settings_have_moved_is_refused_and_keeps_its_keys() {
+    let folder = signed_by_its_one_member();
+    let init = |options| folder.run(&format!("init --net draft --dir used --key alder.validator {options}"));
+    init("").done();
+    std::fs::rename(folder.path("used/config.toml"), folder.path("used/validator.toml")).unwrap();
+    // A validator's first start begins this segment.
+    folder.write("used/data/0000000002.log", "");
+    folder.write("used/readers.pem", "# The auditors\n");
+    let files = || ["api.key", "api.pem", "readers.pem"].map(|name| folder.read(&format!("used/{name}")));
+    let before = files();
+    for (options, exit, words) in [("", 1, "set up already"), ("--replace 0", 2, "use a new folder")] {
+        let refusal = init(options);
+        assert!(files() == before, "`init {options}` has replaced a file");
+        refusal.fails(exit, words);
+    }
+}
+
 fn edit_draft(folder: &Folder, honest: &str, change: impl FnOnce(&mut Value)) {
     let mut genesis = serde_json::from_str(honest).unwrap();
     change(&mut genesis);

@@ -38,6 +38,7 @@ pub use format::{Point, Reach};
 pub use frame::{FORMAT_VERSION, Preamble};
 pub use history::{History, Passage};
 pub use log::{Log, SEGMENT_BYTES_DEFAULT, follows, tip_after};
+pub use mark::MARK_FILE;
 pub use open::{BARRIER_FILE, Store, set_up};
 pub use patch::Patch;
 pub use recent_ids::RecentIds;

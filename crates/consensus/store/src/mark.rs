@@ -11,7 +11,7 @@ use switchyard_types::{Mark, NetworkId, ValidatorId, encode};
 
 use crate::{Disk, File, Preamble, StoreError};
 
-pub(crate) const MARK_FILE: &str = "mark";
+pub const MARK_FILE: &str = "mark";
 const SLOT_BYTES: usize = 4096;
 const NOTE_SLOT: usize = 2;
 

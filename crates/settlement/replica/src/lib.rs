@@ -50,7 +50,7 @@ pub use serve::Served;
 pub use settings::Settings;
 pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_store::{
-    Base, Disks, History, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, is_medium_error,
-    rewind_to_block, set_up,
+    Base, Disks, History, MARK_FILE, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError,
+    is_medium_error, rewind_to_block, set_up,
 };
 pub use writer::Writer;
