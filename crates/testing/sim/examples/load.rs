@@ -70,6 +70,9 @@ struct Args {
     lies: Vec<Kind>,
     #[arg(long)]
     freeze: bool,
+    /// The frozen victims go on so many seconds into the last step.
+    #[arg(long, requires = "freeze")]
+    thaw: Option<u64>,
     /// The victims stop for 20 ms in every 60.
     #[arg(long)]
     stutter: bool,
@@ -195,6 +198,9 @@ fn run(args: &Args, Run(steps): &Run) -> String {
         cluster.set_rate(crowd, rate);
         let end = elapsed + length;
         while elapsed < end {
+            if step == steps.len() && args.thaw.map(Duration::from_secs) == Some(length - (end - elapsed)) {
+                args.victims.iter().for_each(|&victim| cluster.resume(victim));
+            }
             let span = Duration::from_secs(args.every.get()).min(end - elapsed);
             elapsed += span;
             tenants.move_on(args, &mut cluster);
