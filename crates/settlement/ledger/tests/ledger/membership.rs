@@ -319,3 +319,55 @@ fn a_successor_that_retires_again_too_hands_the_accounts_on() {
     assert_eq!(members(&end_epoch(&mut chain)), [0, 1]);
     assert_eq!(chain.ledger.roster().keeper(ValidatorId(3)), Some(ValidatorId(1)));
 }
+
+/// In lost blocks, member 1 had taken over the accounts of a leaver, whom the quorum needs now.
+#[test]
+fn the_ledger_and_a_read_of_an_old_height_keep_an_order_although_the_account_has_another_keeper() {
+    let mut chain = Chain::new(4);
+    let (account, successor) = (AccountId(0), ValidatorId(1));
+    let before = chain.ledger.account(account).unwrap();
+    assert_ne!(before.member, successor);
+    let orders = [StandingOrder::Freeze { account }, StandingOrder::Rekey { account, key: key(9) }];
+    let salvage = Salvage { orders: orders.map(|its| (successor, its)).into(), ..Salvage::default() };
+    let mut replayed = [(account, Some(before))].into();
+    switchyard_ledger::Replay::default().keep(&mut replayed, &salvage);
+    chain.execute_undoing(Undone { version: Some(FormatVersion::V4), salvage, ..Undone::default() });
+    chain.commit(1);
+    let kept = Some(Account { frozen: true, key: key(9), ..before });
+    assert_eq!((chain.ledger.account(account), replayed[&account]), (kept, kept));
+}
+
+#[test]
+fn a_later_loss_leaves_a_leaver_its_seat_unless_it_names_it_too() {
+    let mut chain = Chain::new(4);
+    for leavers in [&[3, 2][..], &[2]] {
+        let leavers =
+            leavers.iter().map(|its| Leaver { member: ValidatorId(*its), successor: None }).collect();
+        let salvage = Salvage { leavers, ..Salvage::default() };
+        chain.execute_undoing(Undone { version: Some(FormatVersion::V4), salvage, ..Undone::default() });
+        chain.commit(1);
+    }
+    assert_eq!(members(&end_epoch(&mut chain)), [0, 1, 3]);
+    assert!(!chain.ledger.certified().epoch_ending);
+}
+
+#[test]
+fn a_leaver_has_no_say_between_a_loss_and_its_new_retirement() {
+    let mut chain = Chain::new(4);
+    let leavers = [3, 2].map(|its| Leaver { member: ValidatorId(its), successor: None }).into();
+    let salvage = Salvage { leavers, ..Salvage::default() };
+    chain.execute_undoing(Undone { version: Some(FormatVersion::V4), salvage, ..Undone::default() });
+    chain.commit(1);
+    let account = AccountId(2);
+    assert_eq!(chain.ledger.account(account).unwrap().member, ValidatorId(2));
+    let before = chain.ledger.account(account).unwrap();
+    for _ in 0..2 {
+        let attempts =
+            [chain.pay(2, 0, 1), chain.order(2, MemberOrder::RekeyAccount { account, key: key(9) })];
+        assert_eq!(chain.settle(&attempts).fates, [Fate::Full; 2]);
+        end_epoch(&mut chain);
+    }
+    assert_eq!(chain.ledger.account(account), Some(Account { frozen: true, ..before }));
+    let payment = chain.pay(0, 1, 1);
+    assert_eq!(chain.settle(&[payment]).fates, [Fate::Included]);
+}
