@@ -407,6 +407,25 @@ fn the_first_commit_after_a_holders_hole_is_fetched() {
     }
 }
 
+/// A known issue, which shows at only some places.
+#[test]
+#[should_panic(expected = "the holder's first commit is not mended")]
+fn the_first_commit_after_a_hole_that_the_asker_shares_with_its_holder_is_mended() {
+    let sound = Machine::at_tip(&CHAIN, SETTINGS).0;
+    let segments = sound.files(".log");
+    for hole in 1..14 {
+        let (holder, asker) = (sound.backup(), sound.backup());
+        holder.data.remove(&segments[hole]).unwrap();
+        segments[hole..hole + 6].iter().for_each(|segment| asker.data.remove(segment).unwrap());
+        let (holder, mut process) = (holder.start().unwrap().replica.reader, asker.start().unwrap());
+        let is_lost = |height: &Height| holder.history().commit(*height).is_err();
+        let first = (1..CHAIN.tip.header.height.0).map(Height).rfind(is_lost).unwrap().next();
+        process.ask(&[&holder], 120).unwrap();
+        process.history().commit(after_first_commit(&holder, first)).unwrap();
+        assert!(process.history().commit(first).is_ok(), "the holder's first commit is not mended");
+    }
+}
+
 #[test]
 fn a_search_by_time_never_passes_over_the_hole_before_such_a_commit() {
     let (holder, new) = (Machine::at_tip(&CHAIN, SETTINGS).0, new_disk(SETTINGS));

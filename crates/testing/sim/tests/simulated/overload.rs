@@ -119,6 +119,31 @@ fn an_overload_costs_no_view_if_some_followers_are_starved_meanwhile() {
     assert_eq!(cluster.measure(seconds(4)).view_changes, 0, "the view changes");
 }
 
+/// A known issue. The load is one that the machines carry while they are well.
+#[test]
+#[should_panic(expected = "payments are refused")]
+fn a_high_load_is_carried_although_some_machines_lose_half_their_processor_time() {
+    let (mut cluster, crowd) = half_loaded();
+    cluster.set_rate(crowd, CAPACITY * 9 / 10);
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.measure(seconds(2)).of(crowd).refused, 0);
+    (0..6).for_each(|machine| cluster.set_hardware(machine, Hardware::new(0.05, 1_000.0)));
+    assert_eq!(cluster.measure(seconds(4)).of(crowd).refused, 0, "payments are refused");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "nothing is committed")]
+fn commits_go_on_although_each_machine_runs_for_only_a_tenth_of_every_four_seconds() {
+    let mut cluster = start(Hardware::new(8.0, 1_000.0), 7);
+    let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 20);
+    assert!(cluster.measure(seconds(2)).of(crowd).committed > 0);
+    let theft = Theft::Stutter { pause: millis(3600), period: seconds(4) };
+    cluster.everyone().into_iter().for_each(|machine| cluster.rob(machine, Some(theft)));
+    let spans = [(); 6].map(|()| cluster.measure(seconds(20)).of(crowd).committed);
+    assert!(!spans.contains(&0), "nothing is committed for 20 s: {spans:?}");
+}
+
 /// The leader takes none of one member's batches and fetches none, while it serves all the others as fast as it can.
 /// Its accomplices report only a batch of their own, so the network seems congested and the victim may show less.
 fn censor_one_member(rate: u64, accomplices: usize, limit: Duration) {
