@@ -12,6 +12,7 @@
 # recovery that accepts a loss. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
 # With SETTLING=1, for release 0.7.0 or later, it uses every kind of operation, and a member joins and leaves.
 # With HISTORY=BINARY it pays a file, and upgrades to that release of version 3. Members and keys then change, and a loss undoes a payment.
+# With KEEP=1, for release 0.8.0 or later, a loss undoes a payment, and keeps a freeze and an account's new key.
 # PORT is the first of the 12 ports to use.
 set -euo pipefail
 old=$(realpath "$1") last=$2 archive=$(realpath "$3") rate=${4:-300}
@@ -102,10 +103,16 @@ settle_in_every_way() {
   "$old" member now --retire 4
 }
 
+give_orders_to_keep() {
+  "$old" account freeze 20
+  "$old" account rekey 21 --public-key "$key"
+}
+
 lose_a_payment() {
   for validator in validator-[0-3]; do cp -r $validator/data $validator/backup; done
   start_all
   "$old" account open --member 0 --public-key "$key" >/dev/null
+  [ -z "${KEEP:-}" ] || give_orders_to_keep >/dev/null
   pay undone
   rm receipts/undone
   sleep 1
@@ -138,6 +145,15 @@ if [ -n "${HISTORY:-}" ]; then
   lose_a_payment --accept-risk
   pay last
   "$old" checkpoint --out old-checkpoint.json >/dev/null
+  pack
+  exit
+fi
+
+if [ -n "${KEEP:-}" ]; then
+  key=$("$old" keygen --out new.key --json | jq -r .public_key)
+  pay_file_and_cut_another
+  lose_a_payment --accept-risk
+  pay last
   pack
   exit
 fi

@@ -1,13 +1,22 @@
-//! Networks of release 0.7.0, which `scripts/write-old-network.sh` made.
+//! Networks of releases 0.7.0 and 0.8.0, which `scripts/write-old-network.sh` made.
 
 use crate::fixture::*;
 use crate::upgrade::assert_keeps_its_receipts;
 
-/// Made with `SETTLING=1`, and killed under load. Its blocks and snapshots have holds, deals, a new currency, a fence and a
-/// member that joined and left. One hold and one deal were still open, and their deadlines have passed since.
 #[test]
 fn a_network_of_0_7_0_opens_whole_and_goes_on() {
-    let mut net = Net::unpack_of("0.7.0", "settling");
+    assert_settlements_stand("0.7.0");
+}
+
+#[test]
+fn a_network_of_0_8_0_opens_whole_and_goes_on() {
+    assert_settlements_stand("0.8.0");
+}
+
+/// Made with `SETTLING=1`, and killed under load. Its blocks and snapshots have holds, deals, a new currency, a fence and a
+/// member that joined and left. One hold and one deal were still open, and their deadlines have passed since.
+fn assert_settlements_stand(release: &str) {
+    let mut net = Net::unpack_of(release, "settling");
     net.start_all();
     let folder = &net.folder;
     folder.run("transfer --from 2 --to 3 --amount 1 --name new").done();
@@ -45,5 +54,19 @@ fn a_network_that_0_7_0_has_upgraded_changed_and_recovered_opens_whole_and_goes_
             .run(&format!("verify --genesis genesis.json --checkpoint old-checkpoint.json {receipt}"))
             .done();
     }
+    assert_eq!(folder.run("audit").done()["valid"], true);
+}
+
+/// Made with `KEEP=1`. The blocks that a loss gave up had the payment `undone`, a freeze and an account's new key.
+#[test]
+fn what_a_loss_under_0_8_0_has_kept_is_still_in_force() {
+    let mut net = Net::unpack_of("0.8.0", "kept");
+    net.start_all();
+    let folder = &net.folder;
+    let pay = |payer, name| folder.run(&format!("transfer --from {payer} --to 3 --amount 1 --name {name}"));
+    assert_eq!([pay(2, "undone"), pay(2, "last")].map(|paid| paid.done()["repeat"] == true), [false, true]);
+    assert_eq!(pay(20, "frozen").json["outcome"], "frozen");
+    assert_eq!(pay(21, "old-key").json["error"], "unauthorised");
+    assert_keeps_its_receipts(folder);
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
