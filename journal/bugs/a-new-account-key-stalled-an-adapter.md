@@ -16,4 +16,4 @@ At the first such refusal it forgets those accounts' keys and raises its fences,
 
 ## What it costs, and what is left
 
-All payments pause for up to a second and one raise of the fences.
+All payments pause for up to a second and one raise of the fences. A key without accounts gets no new fence, which [needed a fix of its own](an-old-key-came-back-and-paid-twice.md).

@@ -119,7 +119,19 @@ impl Client {
         name: Option<Name>,
         action: Action,
     ) -> Result<Submission, Error> {
-        let content = self.content(terms, name, action);
+        self.sign_with_id(self.new_id(), terms, keys, name, action).await
+    }
+
+    /// As [`Self::sign_with`], under this `id`. Of the submissions that one account has under an id, at most one is included.
+    pub async fn sign_with_id(
+        &self,
+        id: SubmissionId,
+        terms: Terms,
+        keys: &dyn Keys,
+        name: Option<Name>,
+        action: Action,
+    ) -> Result<Submission, Error> {
+        let content = Content { id, terms, name, action };
         content.check_limits()?;
         let signed = keys.sign_content_async(self.network_id(), content).await;
         signed.inspect(|signed| self.declare_unsent(signed.content.id))

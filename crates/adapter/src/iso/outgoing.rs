@@ -112,7 +112,8 @@ impl Adapter {
         self.tenure().await?;
         self.require_days_of(instruction).await?;
         for identity in instruction.identities(&self.iso.directory) {
-            drop(self.claims.take(Subject::Key(identity.key)).await?);
+            let _claim = self.claims.take(Subject::Key(identity.key)).await?;
+            self.outlast_strays(identity.key).await?;
         }
         self.tenure().await.map(drop)
     }

@@ -8,4 +8,5 @@ pub mod keys;
 pub mod mark;
 pub mod payments;
 pub mod sender;
+mod strays;
 pub mod tenure;

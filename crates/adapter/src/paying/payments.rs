@@ -77,6 +77,7 @@ impl Adapter {
             let mut claims = vec![self.claims.take(Subject::Key(key)).await?];
             // Only a look-up during the tenure shows that the key is unused.
             let licence = async {
+                self.outlast_strays(key).await?;
                 let (tenure, signing_key) = self.licence(caller, line.transfer.from, unit).await?;
                 Result::<_>::Ok((
                     tenure,
@@ -105,6 +106,7 @@ impl Adapter {
             );
             if let Some(original) = line.detail.tag.filter(|_| line.detail.is_return).map(Tag) {
                 claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
+                self.outlast_strays(original).await?;
                 match self.require_returnable(original, conditions.original, &line.transfer, unit).await {
                     // A successor may have made this very return.
                     Err(_) if !self.lasts(&tenure, Some(signing_key)).await? => continue,
@@ -231,6 +233,7 @@ impl Adapter {
                 if self.is_used(key, life, is_asked).await? {
                     return Result::<_>::Ok(None);
                 }
+                self.outlast_strays(key).await?;
                 let Some(tenure) = self.pays_alone_from(payers).await? else { return Ok(None) };
                 Ok(Some((tenure, self.require_history(payers, None).await?)))
             };
@@ -244,6 +247,7 @@ impl Adapter {
             let _claim = self.claims.take(Subject::Key(key)).await?;
             if !self.is_used(key, life, is_asked).await?
                 && alone?.is_some_and(|(tenure, unread)| !tenure.has_ended() && self.still_reaches(unread))
+                && !self.sender.strays.has(key)
             {
                 return Ok(Found::None);
             }

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 use super::claims::Claim;
 use super::keys::KeyNumber;
 use super::mark::Mark;
+use super::strays::Strays;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
 use crate::database::{self, decode};
@@ -41,6 +42,7 @@ pub struct Sender {
     client: Client,
     /// What the last run stored, and did not see to its end.
     unfinished: Mutex<Vec<Submission>>,
+    pub(super) strays: Strays,
 }
 
 /// A line whose key has been claimed, and has been found unused during `tenure`.
@@ -62,7 +64,7 @@ pub struct Included {
 }
 
 /// A stored row, which the next commit deletes once all its submissions have ended.
-struct Stored(i64, mpsc::Sender<i64>);
+pub struct Stored(i64, mpsc::Sender<i64>);
 
 impl Drop for Stored {
     fn drop(&mut self) {
@@ -75,10 +77,11 @@ impl Sender {
         let path = data.join("signed.db");
         let mut database = database::open(&path, SETTINGS, TABLES)?;
         let (runtime, (finish, finished)) = (Handle::current(), mpsc::channel());
-        let mut unfinished = Vec::new();
+        let (mut unfinished, strays) = (Vec::new(), Strays::default());
         for (number, submissions) in database.write(read_all).map_err(database::damaged(&path))? {
+            let stored = Arc::new(Stored(number, finish.clone()));
+            submissions.iter().for_each(|submission| strays.add(submission.clone(), Some(stored.clone())));
             unfinished.extend(submissions);
-            finish.send(number).ok();
         }
         let (mut lines_max, mut marked) = (HashMap::default(), rand::random());
         let queue = database::group_commit("signer", move |orders| {
@@ -91,13 +94,16 @@ impl Sender {
                     }
                 }
                 Err(error) => {
-                    // The bytes may be on the disk all the same, and the next run would send them. New fences prevent that.
-                    groups.iter().for_each(|orders| orders[0].tenure.end(Ending::Interrupted));
+                    // The bytes may be on the disk all the same, and the next run would send them.
+                    for (submission, orders) in submissions.into_iter().zip(&groups) {
+                        orders[0].tenure.end(Ending::Interrupted);
+                        orders[0].adapter.sender.strays.add(submission, None);
+                    }
                     fail(groups.into_iter().flatten(), &error.into());
                 }
             }
         });
-        Ok(Self { queue, client, unfinished: unfinished.into() })
+        Ok(Self { queue, client, unfinished: unfinished.into(), strays })
     }
 
     /// Sends the last run's bytes once more before new fences shut them out, so that a quick restart drops no payment.
@@ -216,8 +222,8 @@ fn store(
     transaction.prepare_cached("INSERT INTO signed VALUES (NULL, ?)")?.insert([encode(&signed)])
 }
 
-/// Once the tenure has ended, the claims can go: the next one begins only when the index shows what became of these lines.
-async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<Stored>) {
+/// Once the tenure has ended, the claims can go: the submission is then a [stray](super::strays).
+async fn see_through(submission: Submission, mut orders: Vec<Order>, stored: Arc<Stored>) {
     let (adapter, tenure, key) = (orders[0].adapter.clone(), orders[0].tenure.clone(), orders[0].key);
     let has_receipt = AtomicBool::new(false);
     let settle = async {
@@ -230,7 +236,7 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
                 {
                     submission.content.lines().for_each(|line| adapter.accounts.forget_key(line.actor()));
                     adapter.lasts(&tenure, Some(key)).await.ok();
-                    // Only an expiry shows that no block can ever hold these bytes. After any other refusal, new fences see to that.
+                    // Only an expiry shows that no block can ever hold these bytes. After any other refusal, it takes a new tenure.
                     if !error.is_refusal(Cause::Expired) {
                         tenure.end(Ending::Interrupted);
                     }
@@ -240,7 +246,7 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
             }
         };
         let (mut claims, mut rejections) = (Vec::with_capacity(orders.len()), Vec::new());
-        for (order, movement) in orders.into_iter().zip(Movement::all_in(receipt.entry(), receipt.header())) {
+        for (order, movement) in orders.drain(..).zip(Movement::all_in(receipt.entry(), receipt.header())) {
             let included = Included { booked: movement.into(), receipt: receipt.clone() };
             match included.booked.outcome.is_success() {
                 true => drop(order.reply.send(Ok(included))),
@@ -270,6 +276,9 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
         () = settle => {}
         () = give_up => {}
         _ = tenure.ended() => {}
+    }
+    if !orders.is_empty() && tenure.has_ended() {
+        adapter.sender.strays.add(submission, Some(stored));
     }
 }
 

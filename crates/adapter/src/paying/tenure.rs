@@ -234,7 +234,7 @@ impl Adapter {
     async fn begin_tenure(&self, contest: &mut Contest) -> Result<Option<Arc<Tenure>>> {
         // An adapter that is still running goes on paying while this one catches up, and for good if this one cannot.
         self.read_fresh(Index::span).await?;
-        self.require_five_days().await?;
+        let block_time = self.require_five_days().await?.block_time;
         self.read_unit(CurrencyId(0)).await?;
         let generation = self.client.generation();
         let raise = |number| async move {
@@ -257,13 +257,10 @@ impl Adapter {
         }
         let (ending, checked) = (watch::Sender::new(None), Mutex::new(Ok(Instant::now())));
         Ok(has_begun.then(|| {
-            Arc::new(Tenure {
-                generation,
-                fences: std::mem::take(&mut contest.raised),
-                ending,
-                checked,
-                silent_devices: Mutex::default(),
-            })
+            let fences = std::mem::take(&mut contest.raised);
+            let tenure = Tenure { generation, fences, ending, checked, silent_devices: Mutex::default() };
+            self.forget_dead_strays(&tenure, block_time);
+            Arc::new(tenure)
         }))
     }
 

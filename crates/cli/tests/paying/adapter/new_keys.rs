@@ -3,13 +3,14 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use switchyard_types::{AccountId, Height};
+use rustix::process::Signal;
+use switchyard_types::{AccountId, Height, Submission};
 
 use super::json::{order, with};
 use super::service::Adapter;
 use super::{eventually, start_adapter, start_net};
-use crate::fixture::Folder;
-use crate::new_key;
+use crate::fixture::{Folder, signal};
+use crate::{OPENING, balance, new_key};
 
 #[test]
 fn new_keys_for_some_accounts_hold_up_no_payment_and_make_none_a_repeat() {
@@ -123,6 +124,81 @@ fn a_payment_at_an_adapter_without_a_fence_stops_no_standby() {
     first.pay("second", &order(8, 1, "0.01")).fails(503, "superseded");
     standby.pay("second", &order(8, 1, "0.01")).json(200);
     start("newest", 0).pay("third", &order(8, 1, "0.01")).json(200);
+}
+
+/// A payment is signed with the account's old key, and its bytes arrive once that is back. Meanwhile the account has a `new` key,
+/// and the request is repeated at the adapter that comes `next`. Gives the status of that repeat, and what has been paid.
+fn repeat_between_two_rekeys(new: &str, next: &str) -> (u16, u64) {
+    let mut net = start_net();
+    let [old, listed, foreign] =
+        ["old", "listed", "foreign"].map(|name| new_key(&net.folder, &format!("{name}.key")));
+    let rekey =
+        |folder: &Folder, key| folder.run(&format!("account rekey 8 --member 0 --public-key {key}")).done();
+    let start = |folder: &Folder, dir: &str| {
+        std::fs::create_dir_all(folder.path(dir)).unwrap();
+        let keys = "keys = [{ file = '../old.key', account = 8 }, { file = '../listed.key', account = 8 }]";
+        folder.write(&format!("{dir}/adapter.toml"), keys);
+        Adapter::start(
+            folder.command(&format!("adapter --member 0 --dir {dir} --listen 127.0.0.1:0 --timeout 2")),
+        )
+    };
+    rekey(&net.folder, &old);
+    let mut adapter = start(&net.folder, "first");
+    eventually(|| (adapter.pay("warm", &order(8, 2, "0.01")).status == 200).then_some(()));
+    net.processes.kill_all();
+    let signed = eventually(|| {
+        adapter.pay("invoice", &order(8, 1, "0.01")).fails(504, "unknown");
+        let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
+        let stored =
+            rusqlite::Connection::open_with_flags(net.folder.path("first/data/signed.db"), flags).unwrap();
+        let sql = "SELECT submissions FROM signed ORDER BY number DESC";
+        let bytes: Vec<u8> = stored.query_row(sql, [], |row| row.get(0)).ok()?;
+        let newest = borsh::from_slice::<Vec<Submission>>(&bytes).unwrap().pop();
+        newest.filter(|its| its.content.lines().any(|line| line.transfer.to == AccountId(1)))
+    });
+    signal(&adapter.process, Signal::STOP);
+    net.start_all();
+    rekey(&net.folder, if new == "listed" { &listed } else { &foreign });
+    match next {
+        "running" => signal(&adapter.process, Signal::CONT),
+        dir => {
+            drop(adapter);
+            adapter = start(&net.folder, dir);
+        }
+    }
+    let status = eventually(|| {
+        let status = (0..2).map(|_| adapter.pay("invoice", &order(8, 1, "0.01")).status).min();
+        status.filter(|status| *status == 200 || new == "foreign")
+    });
+    signal(&adapter.process, Signal::STOP);
+    rekey(&net.folder, &old);
+    let patience = std::time::Duration::from_secs(3);
+    net.folder.with_client(async |client, _| drop(client.with_timeout(patience).submit(&signed, None).await));
+    (status, balance(&net.folder, 1) - OPENING)
+}
+
+#[test]
+fn a_key_that_comes_back_pays_no_request_twice() {
+    for next in ["running", "first"] {
+        assert_eq!(repeat_between_two_rekeys("listed", next), (200, 1), "{next}");
+    }
+}
+
+#[test]
+fn a_key_that_comes_back_pays_no_request_that_was_refused() {
+    let (status, paid) = repeat_between_two_rekeys("foreign", "running");
+    assert!(status >= 500 || paid == 0, "it has got {status}");
+}
+
+/// A known issue: a standby knows nothing of the first signing, and no account lets it raise the old key's fence.
+#[test]
+#[should_panic(expected = "the request has paid twice")]
+fn a_key_that_comes_back_pays_no_request_that_a_standby_has_paid() {
+    // The first signing lasts for a minute, which a crowded machine can use up.
+    assert!(
+        (0..3).all(|_| repeat_between_two_rekeys("listed", "standby").1 == 1),
+        "the request has paid twice"
+    );
 }
 
 fn lock_databases(folder: &Folder) -> [rusqlite::Connection; 2] {
