@@ -56,7 +56,9 @@ class Losses(History):
                 values = [old or value for value in values]
             what = f"after loss {k}, the {field} of account {a} is {getattr(after, field)}, despite {orders[-3:]}"
             self.expect("P5 operations/recovering", getattr(after, field) in values, what)
+            # An earlier loss may have dropped an order, as those of version 3 do.
             certain = sum(time < settled for time, _ in orders) * self.losses[k]["has_epochs"]
+            certain *= getattr(lost.state.get(a), field, None) in values[certain:]
             self.keeps("operations/recovering", getattr(after, field) in values[certain:], what)
 
     def is_open_at(self, c: Chain, height: int, holds: list[Json], deals: list[Json]) -> str | None:

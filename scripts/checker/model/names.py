@@ -78,6 +78,10 @@ class Names(State):
 
     def admit_to_version_4(self, entry: Parsed, actors: dict[int, int]) -> None:
         s = entry.sub
+        if self.config.leavers:
+            self.expect(
+                "O14 operations/recovering", s.kind in (2, 3), "a submission does not wait for the leavers"
+            )
         if s.name and s.lines:
             self.may_begin(s, actors)
             self.may_issue(entry)
