@@ -10,6 +10,7 @@ use tokio::sync::Barrier;
 use crate::OPENING;
 use crate::cuts::Firm;
 use crate::files::{action_of, write_file};
+use crate::fixture::Net;
 
 #[test]
 fn a_missed_deadline_is_reported_only_after_a_later_block_and_hides_no_earlier_result() {
@@ -190,5 +191,31 @@ fn a_refused_transfer_is_retried_until_it_settles_and_no_further() {
         run("--to 21 --retry").fails(1, "other contents");
         run("--to 777 --retry").fails(1, "other contents");
         assert_eq!([20, 21].map(|payee| firm.gained(payee)), [7, 0]);
+    });
+}
+
+/// `expired` from `submit` concerns one signing, and a status concerns every signing under its id.
+#[test]
+fn an_id_stays_pending_after_one_signing_has_expired_only_while_another_can_settle() {
+    use switchyard_client::{PaymentStatus, Proofs, now};
+
+    Net::start(OPENING).folder.with_client(async |client, _| {
+        let (payer, ago) = (AccountId(1), |seconds: u64| Timestamp(now().0 - seconds * 1_000_000));
+        let key = client.network().genesis.test.unwrap().key(TestKey::Account(payer));
+        let submit = async |id, not_after| {
+            let line = Transfer { from: payer, to: AccountId(2), amount: 1, reference: String::new() };
+            let terms = Terms { not_after, ..client.terms() };
+            let content = Content { id, terms, name: None, action: Action::Transfers(vec![line]) };
+            client.submit(&Submission::sign(client.network_id(), &key, content), None).await
+        };
+        let status = async |id| client.payment_status(payer, id, Proofs::Checked).await.unwrap();
+        let [young, old] = [2, 61].map(|age| SubmissionId::new(ago(age), &[1; 10]));
+        for (id, not_after, wanted) in
+            [(young, Some(ago(1)), PaymentStatus::Pending), (old, None, PaymentStatus::Expired)]
+        {
+            assert!(submit(id, not_after).await.unwrap_err().is_refusal(Cause::Expired));
+            assert_eq!(status(id).await, wanted);
+        }
+        assert_eq!(submit(young, None).await.unwrap().outcomes(), [Outcome::Settled]);
     });
 }

@@ -102,7 +102,7 @@ impl Run {
         self.unless_begun(self.client.require_no_unnoted_issue(self.label(), self.job.action()).await).await
     }
 
-    /// The ledger also refuses a job that may yet win as a list, which must not be told to take a new name.
+    /// Says what a rival's claims mean for a job that the ledger has left out.
     pub(super) async fn explain_conflict(&self, error: Error) -> Error {
         match error {
             Error::Refused { cause: Cause::Conflict, .. } => {
@@ -110,6 +110,20 @@ impl Run {
             }
             Error::Unknown { last: Some(Cause::Conflict), .. } => {
                 self.require_no_rival().await.err().filter(is_about_rivals).unwrap_or(error)
+            }
+            Error::Unknown { last: last @ Some(Cause::OutOfOrder), .. } => {
+                match self.require_no_rival().await {
+                    Err(Error::Undecided { .. }) => {
+                        let detail = format!(
+                            "a list with other contents has been started under the name {:?}, and it is not yet decided which of \
+                         the two pays. Let that job finish, and run this one again under the same name",
+                            self.label()
+                        );
+                        Error::Unknown { last, detail }
+                    }
+                    Err(lost) if is_about_rivals(&lost) => lost,
+                    _ => error,
+                }
             }
             error => error,
         }

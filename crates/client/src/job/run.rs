@@ -214,7 +214,9 @@ impl Run {
             in_flight -= lines;
             window = if was_prompt { window + lines } else { window.saturating_sub(lines) }
                 .clamp(*WINDOW_LINES.start(), *WINDOW_LINES.end());
-            let must_wait = end.as_ref().is_err_and(|error| error.is_refusal(Cause::OutOfNames));
+            let must_wait = end.as_ref().is_err_and(|error| {
+                error.is_refusal(Cause::OutOfNames) || error.refusal_for_now() == Some(Cause::Paused)
+            });
             for (actor, progress) in lane.actors {
                 self.waiting.extend(must_wait.then_some(actor));
                 self.actors[actor] = progress;

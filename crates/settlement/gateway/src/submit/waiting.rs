@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::limits::*;
 use crate::read::Source;
 
-const OUT_OF_ORDER: &str = "no block so far holds the submission that it comes after, or the earlier lines of its job: send those, and then this again";
+const OUT_OF_ORDER: &str = "no block so far holds the submission that it comes after, or the earlier lines or the claims of its job: send those, and then this again";
 
 pub struct Waiting {
     arrivals: Mutex<Vec<Waiter>>,

@@ -45,6 +45,8 @@ impl State {
 
     /// A submission that is its whole job must be ahead of every rival. A part of a list needs only a place at each payer,
     /// since the list may have won at a payer that this part lacks.
+    ///
+    /// `Conflict` invites a new name, so it is only for a submission that no further claim can let in.
     pub fn check_claims(&self, content: &Content) -> Result<(), Fate> {
         let (Some(name), Some((mut payers, labels))) = (&content.name, beginners(content)) else {
             return Ok(());
@@ -57,11 +59,23 @@ impl State {
             return Ok(());
         };
         sort_for_claims(&name.label, &mut payers);
-        let mut queues = payers.iter().map(|payer| claims(payer).map(|claim| claim.map(|(job, _)| job)));
-        let may_begin = match *name == Name::of_job(&*name.label, &content.action) {
-            true => claim_standing(own, queues) == ClaimStanding::Ahead,
-            false => queues.all(|queue| queue[0].is_none() || queue.contains(&Some(own))),
+        let queues = payers.iter().map(|payer| claims(payer).map(|claim| claim.map(|(job, _)| job)));
+        let standing = match *name == Name::of_job(&*name.label, &content.action) {
+            true => claim_standing(own, queues),
+            false => {
+                let taken =
+                    Vec::from_iter(queues.filter(|queue| queue[0].is_some() && !queue.contains(&Some(own))));
+                match taken.iter().any(|queue| queue[1].is_some()) {
+                    true => ClaimStanding::Behind,
+                    false if taken.is_empty() => ClaimStanding::Ahead,
+                    false => ClaimStanding::Undecided,
+                }
+            }
         };
-        if may_begin { Ok(()) } else { Err(Fate::Conflict { first }) }
+        match standing {
+            ClaimStanding::Ahead => Ok(()),
+            ClaimStanding::Undecided => Err(Fate::OutOfOrder),
+            ClaimStanding::Behind => Err(Fate::Conflict { first }),
+        }
     }
 }

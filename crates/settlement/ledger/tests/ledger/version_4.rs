@@ -70,6 +70,23 @@ fn a_job_in_one_submission_is_included_only_if_its_claims_have_won() {
     assert_eq!(are_included, [[true, false], [false, true]]);
 }
 
+#[test]
+fn a_submission_that_further_claims_can_let_in_is_no_conflict() {
+    let chain = &mut Chain::of(Genesis { version: 4, ..genesis_with_currencies(48) });
+    let mut payers = [1, 17].map(AccountId);
+    sort_for_claims("wages", &mut payers);
+    let [first, second] = payers.map(|payer| payer.0);
+    let job = whole(chain, "wages", &[first, second].map(|payer| transfer(payer, 2, 5).into()));
+    let part = named(chain.pay(3, 2, 5), "wages", 0, 2);
+    let (own, rival) = (job.content.name.as_ref().unwrap().job, [1; 16]);
+    [second, 3].into_iter().for_each(|payer| _ = claim(chain, "wages", 0, payer, rival));
+    assert_eq!([&job, &part].map(|its| chain.fate(its)), [Fate::OutOfOrder; 2]);
+    for (place, payer, job) in [(0, first, own), (1, first, rival), (1, second, own), (1, 3, [2; 16])] {
+        claim(chain, "wages", place, payer, job);
+    }
+    assert_eq!([&job, &part].map(|its| chain.fate(its)), [Fate::Included; 2]);
+}
+
 fn limit_names(chain: &mut Chain, names: NameLimits) {
     chain.ledger = switchyard_ledger::Ledger::new(&chain.genesis, chain.genesis.accounts.iter().copied())
         .with_capacity(Capacity { names, ..Capacity::default() });
