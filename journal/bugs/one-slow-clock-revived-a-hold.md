@@ -17,7 +17,7 @@ And a pause was any gap of a second, so on slow disks holds that kept falling du
 
 **Test.** The first four tests of outages in `deadlines.rs` of the simulator. All failed without the fix.
 
-**Cost.** If most validators start together with fast clocks, payments can wait for 15 s, and block time can then leap. While neither time has most members' clocks, no hold expires until a payer sides with the median.
+**Cost.** If most validators start together with fast clocks, payments can wait for 15 s, and block time can then leap. While neither time has most members' clocks, no hold expires until a payer sides with the median. [A later fix](a-fast-minority-and-one-fast-payer.md) limits what that payer can do.
 
 **A backlog.** A payment was still refused while its payer's hold waited in a backlog of releases, since a proposal looked only at those that it released itself. In a backlog, version 4 now counts all that the payer has held as overdue. So a payment that its open holds would fund is `full` until the backlog has gone, even if those holds are not overdue. `a_payment_waits_for_a_release_that_stands_in_a_backlog` was the expected failure.
 
