@@ -62,8 +62,21 @@ impl Client {
         action: Action,
     ) -> Result<Submission, Error> {
         self.block_on_generation();
-        let content =
-            self.content(Terms { generation: Some(self.generation().mark()), ..terms }, name, action);
+        self.try_sign_as(self.new_id(), terms, keys, name, action)
+    }
+
+    /// As [`Self::try_sign`], under an `id` that has the [present time](Self::id_time) and that the key has never used.
+    pub fn try_sign_as(
+        &self,
+        id: SubmissionId,
+        terms: Terms,
+        keys: &dyn Keys,
+        name: Option<Name>,
+        action: Action,
+    ) -> Result<Submission, Error> {
+        self.block_on_generation();
+        let terms = Terms { generation: Some(self.generation().mark()), ..terms };
+        let content = Content { id, terms, name, action };
         content.check_limits()?;
         keys.sign_content(self.network_id(), content).inspect(|signed| self.declare_unsent(signed.content.id))
     }
@@ -106,14 +119,30 @@ impl Client {
         name: Option<Name>,
         action: Action,
     ) -> Result<Submission, Error> {
-        let content = self.content(terms, name, action);
+        self.sign_with_id(self.new_id(), terms, keys, name, action).await
+    }
+
+    /// As [`Self::sign_with`], under this `id`. Of the submissions that one account has under an id, at most one is included.
+    pub async fn sign_with_id(
+        &self,
+        id: SubmissionId,
+        terms: Terms,
+        keys: &dyn Keys,
+        name: Option<Name>,
+        action: Action,
+    ) -> Result<Submission, Error> {
+        let content = Content { id, terms, name, action };
         content.check_limits()?;
         let signed = keys.sign_content_async(self.network_id(), content).await;
         signed.inspect(|signed| self.declare_unsent(signed.content.id))
     }
 
     fn content(&self, terms: Terms, name: Option<Name>, action: Action) -> Content {
-        Content { id: SubmissionId::new(self.id_time(), &rand::random()), terms, name, action }
+        Content { id: self.new_id(), terms, name, action }
+    }
+
+    fn new_id(&self) -> SubmissionId {
+        SubmissionId::new(self.id_time(), &rand::random())
     }
 
     /// Has `action` included exactly once without a name, under the conditions of `terms` and the present generation.

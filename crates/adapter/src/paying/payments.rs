@@ -8,6 +8,7 @@ use switchyard_types::*;
 
 use super::claims::Subject;
 use super::keys::KeyNumber;
+use super::mark::Mark;
 use super::sender::Included;
 use super::tenure::Tenure;
 use crate::books::booked::Booked;
@@ -35,6 +36,7 @@ pub struct Paid {
 pub struct Conditions<'a> {
     /// The payer and the payee of the payment that it returns, which may be former accounts of the same banks.
     pub original: Option<[AccountId; 2]>,
+    pub mark: Option<Mark>,
     /// It is asked during the tenure that signs the line, when the index has all that other adapters have paid.
     pub is_unused: &'a (dyn Fn() -> Result<bool> + Sync),
 }
@@ -49,7 +51,14 @@ impl Adapter {
         unit: Unit,
         life: KeyLife,
     ) -> Result<Paid> {
-        self.pay_if(caller, line, unit, life, Conditions { original: None, is_unused: &|| Ok(true) }).await
+        self.pay_if(
+            caller,
+            line,
+            unit,
+            life,
+            Conditions { original: None, mark: None, is_unused: &|| Ok(true) },
+        )
+        .await
     }
 
     pub async fn pay_if(
@@ -68,6 +77,7 @@ impl Adapter {
             let mut claims = vec![self.claims.take(Subject::Key(key)).await?];
             // Only a look-up during the tenure shows that the key is unused.
             let licence = async {
+                self.outlast_strays(key).await?;
                 let (tenure, signing_key) = self.licence(caller, line.transfer.from, unit).await?;
                 Result::<_>::Ok((
                     tenure,
@@ -96,6 +106,7 @@ impl Adapter {
             );
             if let Some(original) = line.detail.tag.filter(|_| line.detail.is_return).map(Tag) {
                 claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
+                self.outlast_strays(original).await?;
                 match self.require_returnable(original, conditions.original, &line.transfer, unit).await {
                     // A successor may have made this very return.
                     Err(_) if !self.lasts(&tenure, Some(signing_key)).await? => continue,
@@ -109,7 +120,7 @@ impl Adapter {
                 "the request's connection was closed before it was signed"
             );
             if let Some(Included { booked, receipt }) =
-                self.send(tenure, signing_key, line.clone(), claims, &mut signings).await?
+                self.send(tenure, signing_key, line.clone(), conditions.mark, claims, &mut signings).await?
             {
                 let moves = booked.outcome != Outcome::Paused;
                 require!(
@@ -222,6 +233,7 @@ impl Adapter {
                 if self.is_used(key, life, is_asked).await? {
                     return Result::<_>::Ok(None);
                 }
+                self.outlast_strays(key).await?;
                 let Some(tenure) = self.pays_alone_from(payers).await? else { return Ok(None) };
                 Ok(Some((tenure, self.require_history(payers, None).await?)))
             };
@@ -235,6 +247,7 @@ impl Adapter {
             let _claim = self.claims.take(Subject::Key(key)).await?;
             if !self.is_used(key, life, is_asked).await?
                 && alone?.is_some_and(|(tenure, unread)| !tenure.has_ended() && self.still_reaches(unread))
+                && !self.sender.strays.has(key)
             {
                 return Ok(Found::None);
             }
