@@ -65,7 +65,7 @@ fn what_a_loss_under_0_8_0_has_kept_is_still_in_force() {
     let folder = &net.folder;
     let pay = |payer, name| folder.run(&format!("transfer --from {payer} --to 3 --amount 1 --name {name}"));
     assert_eq!([pay(2, "undone"), pay(2, "last")].map(|paid| paid.done()["repeat"] == true), [false, true]);
-    assert_eq!(pay(20, "frozen").json["outcome"], "frozen");
+    assert_eq!(pay(20, "frozen").json["status"], "frozen");
     assert_eq!(pay(21, "old-key").json["error"], "unauthorised");
     assert_keeps_its_receipts(folder);
     assert_eq!(folder.run("audit").done()["valid"], true);
