@@ -80,6 +80,21 @@ impl Client {
         Ok(FirstUses { uses: states.into_iter().zip(parts).map(first_use).collect::<Result<_, _>>()? })
     }
 
+    /// For each query, the state of the name with its first results from that line or old part on.
+    pub(crate) async fn states_from(
+        &self,
+        label: &str,
+        job: &[u8; 16],
+        queries: &[Query],
+    ) -> Result<Vec<NameState>, Error> {
+        let name = NameQuery { name: label.into(), job: Bytes::copy_from_slice(job), ..NameQuery::default() };
+        let mut states = Vec::new();
+        while let Some(page) = queries[states.len()..].chunks(QUERIES_PER_REQUEST).next() {
+            states.extend(self.agreed_states(&name, page).await?);
+        }
+        Ok(states)
+    }
+
     /// A client that is bound to one validator takes its word only that there is no such note.
     pub(crate) async fn note(&self, note: Note<'_>) -> Result<Option<IncludedCut>, Error> {
         let name = &NameQuery { name: note.label(), ..NameQuery::default() };

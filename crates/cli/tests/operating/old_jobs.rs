@@ -303,13 +303,34 @@ fn a_refused_name_that_settled_in_another_payers_submission_is_not_called_refuse
     assert_eq!(receipt.done()["status"], "settled");
 }
 
-/// A known issue. A program sent the first half of `wages` under release 0.3.0, as one submission with two payers.
+/// A program sent the first half of `wages` under release 0.3.0, as one submission with two payers.
 #[test]
-#[should_panic(expected = "Those lines of the file are 2002-4001")]
 fn a_half_paid_job_whose_submissions_had_several_payers_is_finished_after_the_upgrade() {
     let mut net = unpack("0.3.0", "program");
     net.start_all();
     net.folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
-    net.folder.run("submit wages.csv --name wages --key firm.key --results results.csv").done();
-    assert_eq!(net.folder.run("balance 50").done()["balance"], 1_000_004_000);
+    for repeats in [2_000, 4_000] {
+        let ran = net.folder.run("submit wages.csv --name wages --key firm.key --results results.csv");
+        // The sample is over a week old, so the command also warns that its name had lapsed.
+        ran.fails(1, "4000 settled, 0 refused");
+        assert_eq!(
+            [&ran.json["error"], &ran.json["repeats"]],
+            [&json!("used_before_upgrade"), &json!(repeats)]
+        );
+        assert_eq!(net.folder.run("balance 50").done()["balance"], 1_000_004_000);
+    }
+}
+
+/// Under release 0.6.0, a program sent the first eight lines of `wages` in four parts of two. Account 5 has led part 3, and
+/// has no record of part 1.
+#[test]
+fn a_part_that_follows_a_gap_in_its_payers_records_is_not_paid_again() {
+    let mut net = unpack("0.6.0", "gap");
+    net.start_all();
+    let rows = [1, 1, 1, 1, 1, 5, 5, 5, 5, 1, 3].map(|payer| format!("{payer},50,1\n")).concat();
+    net.folder.write("wages.csv", &format!("from,to,amount\n{rows}"));
+    for repeats in [8, 11] {
+        assert_eq!(net.folder.run("submit wages.csv --name wages --key firm.key").done()["repeats"], repeats);
+        assert_eq!(net.folder.run("balance 50").done()["balance"], 1_000_000_011);
+    }
 }

@@ -11,12 +11,16 @@ use crate::{OPENING, balance, new_key};
 
 fn pruning_net(version: FormatVersion) -> Net {
     let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
-    (spec.version, spec.test.opening_balance, spec.prune_after_seconds) =
-        (version, OPENING, 1.try_into().ok());
-    let mut net = Net::write(&spec);
+    (spec.version, spec.test.opening_balance) = (version, OPENING);
+    start_pruning(Net::write(&spec))
+}
+
+fn start_pruning(mut net: Net) -> Net {
     net.folder.is_miniature = true;
     for validator in 0..4 {
-        let mut command = net.folder.command(&format!("node --config validator-{validator}/config.toml"));
+        let config = format!("validator-{validator}/config.toml");
+        net.folder.write(&config, &format!("prune_after_seconds = 1\n{}", net.folder.read(&config)));
+        let mut command = net.folder.command(&format!("node --config {config}"));
         command.stderr(Stdio::null());
         net.processes.start_as(ValidatorId(validator), command).unwrap();
     }
@@ -119,4 +123,16 @@ fn a_customers_pruned_transfer_from_before_version_4_leaves_its_name_to_the_issu
     let issued = folder.run("issue --to 20 --amount 100 --name monday");
     assert_ne!(issued.json["error"], "used", "the name is refused");
     issued.done();
+}
+
+/// A known issue. A program sent the first half of `wages` under release 0.3.0, as one submission with two payers.
+#[test]
+#[should_panic(expected = "Those lines of the file are")]
+fn a_half_paid_job_whose_pruned_submissions_had_several_payers_is_finished_after_the_upgrade() {
+    let Net { folder, processes: _running } = &start_pruning(Net::unpack_of("0.3.0", "program"));
+    switchyard_client::key_file::write(&folder.path("firm.key"), &[7; 32]).unwrap();
+    folder.run("transfer --from 0 --to 2 --amount 1 --name imported").done();
+    prune(folder);
+    folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
+    folder.run("submit wages.csv --name wages --key firm.key --results results.csv").done();
 }

@@ -87,7 +87,7 @@ impl Client {
         Ok(results)
     }
 
-    fn closed(&self, name: &ClosedName, verdicts: Vec<Verdict>, is_read: bool) -> Progress {
+    pub(super) fn closed(&self, name: &ClosedName, verdicts: Vec<Verdict>, is_read: bool) -> Progress {
         let (since, time) =
             name.parts.first().map(|old| (old.first.height, old.first.time)).unwrap_or_default();
         let had_lapsed = has_lapsed(time) && self.is_of_version_1(since);

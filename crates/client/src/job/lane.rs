@@ -86,6 +86,13 @@ impl Job {
                 state => self.progress_in(&state, self.list.actors[actor].places.len()),
             });
         }
+        // One validator can prove the parts that it shows, but not that there are no more.
+        if all.iter().any(Progress::has_unread_parts)
+            && client.only.is_none()
+            && let Some(everyone) = Box::pin(self.read_shared_parts(client)).await?
+        {
+            return Ok(actors.iter().map(|actor| everyone[*actor].clone()).collect());
+        }
         Ok(all)
     }
 
@@ -129,6 +136,10 @@ impl Job {
 }
 
 impl Progress {
+    pub fn has_unread_parts(&self) -> bool {
+        matches!(self.bar, Some(Bar::Closed { is_read: false, .. }))
+    }
+
     fn taken(since: Option<Height>) -> Self {
         Self { bar: Some(Bar::OtherJob(since.unwrap_or_default())), ..Self::default() }
     }

@@ -26,6 +26,7 @@ mod rest;
 mod results;
 mod retry;
 mod run;
+mod shared_parts;
 
 use std::collections::HashMap;
 use std::ops::Range;

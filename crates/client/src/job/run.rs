@@ -254,7 +254,7 @@ impl Run {
 
     /// If the old parts of one actor cannot be read, they may hold any other's lines too.
     fn has_unread_parts(&self) -> bool {
-        self.actors.iter().any(|actor| matches!(actor.bar, Some(Bar::Closed { is_read: false, .. })))
+        self.actors.iter().any(Progress::has_unread_parts)
     }
 
     pub(super) fn unfinished_at_upgrade(&self) -> Option<Error> {
