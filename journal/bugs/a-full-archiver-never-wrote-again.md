@@ -12,4 +12,9 @@
 
 **Cost.** Such an archiver takes as long to stop as that round does, and serves no reads meanwhile. A signal still ends it at once.
 
-**A case that remains.** Another model found that an archiver with miniature history on a disk of 1,100 KiB still fails every start once the archive is back. Its cause is not proved. `scripts/known-issues/open/full_archiver_fails_every_start.py` shows it.
+**A second cause.** Another model found that an archiver on a disk of 1,100 KiB still failed every start once the archive was back. Its blocks were old by block time, but pruning also waits for running time.
+That is noted four times a second, and each start failed within a tenth of a second, so it never grew. Any pruning machine that fills its disk with blocks which it has only just fetched is stuck in the same way.
+
+A start on a full disk now waits for up to 5 s, counts that as running time, and prunes again. Leaving running time out of the test on a full disk was rejected, since wrong clocks could then have history deleted early.
+`starts_that_fail_on_a_full_disk_add_running_time_until_its_blocks_may_be_pruned` tests the count. `scripts/known-issues/mended/full_archiver_fails_every_start.py` failed before the fix and passes with it.
+A pruning machine with under 64 MiB free starts up to 5 s later. One whose disk is too small for its setting still stays down until its blocks are old enough.

@@ -19,3 +19,7 @@ It does without as many validators as may be faulty, but only after a grace, whi
 The script is `scripts/known-issues/mended/short_pause_of_an_observer_fails_reads_of_old_blocks.py`.
 
 **Cost.** While a listed observer is away, a new index that lacks pruned blocks pays nothing, and a hold whose block is pruned cannot be answered. Shortly before its deadline it is answered without its reference, since an expiry would be worse.
+
+**A suspicion that did not hold.** A model that compared the replaced tests saw `receipt --name` take its whole timeout beside a frozen observer. We ran blocks, receipts, old balances, statements, both feeds and a repeated payment on real processes, with one listed observer frozen.
+Each took under 2 s if one validator or a second observer held the block. A read waits out its timeout only if every other source has pruned the block, so that the frozen one is the only possible holder.
+`one_validator_that_holds_a_block_is_enough_beside_a_frozen_observer` and `one_sound_source_is_enough_whatever_an_observer_does` keep that so.

@@ -18,5 +18,7 @@ It may go on to the nearest end that they name, if it has not passed that, and a
 **The first commit after the only holder's hole** was not fetched, since nobody holds a certificate or a time of the place before it. The holder is now asked for that place last, and the commit proves it. The patch takes the time of its
 first block, which errs towards `Pruned`. A first try sent the place as a second reply, and a test of bounded replies refused that. Test: `the_first_commit_after_a_holders_hole_is_fetched`.
 
-**Left.** That works for gaps, and not for the asker's own damage.
-A holder with more than eight unreadable commits in a row at the start of the asker's *damage* is still excused there.
+At first that worked for gaps, and not for the asker's own damage, whose end is not known. A holder that names a place beyond the damage is now asked for its edge too, and that place is used if it names none within the damage.
+`the_first_commit_after_a_holders_hole_mends_damage_that_began_in_the_same_place` failed before that. It costs one more question for each place that lies beyond the damage.
+
+**Left.** A holder with more than eight unreadable commits in a row at the start of the asker's *damage* is still excused there.

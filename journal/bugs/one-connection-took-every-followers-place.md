@@ -14,3 +14,7 @@
 
 **A second step.** Shares went by connection, so a client with 64 connections could still hold every place. They now go by certificate, or by address without TLS, and then by connection.
 `a_client_with_many_connections_leaves_a_new_follower_a_place` was seen to fail without that. Whoever has many admitted certificates counts as many clients.
+
+**A newcomer with the same address or certificate** was still shut out if each of the 64 places had a connection of its own, as a model saw when it compared the replaced tests. Nothing tells those connections from 64 modest programs, so no share can help.
+They now take turns. A connection without a place gets its own client's oldest, once that has been held for 2 s, and the ousted feed opens its stream again. `connections_that_nothing_tells_apart_take_turns_and_leave_another_client_its_share` tests that.
+While a client wants more places than it can have, its feeds are interrupted every few seconds, and so can a long statement of its own be. Streams of submissions and digests take no turns, since they would lose work.

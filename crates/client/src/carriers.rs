@@ -1,5 +1,5 @@
 //! Asks for testimony through the validators that a client can reach, if those are too few. A member's client is often
-//! admitted only by that member's own validator.
+//! admitted only by that member's own validator. One that reaches no validator asks through its observers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +37,7 @@ impl Carriers {
         &self,
         validator: ValidatorId,
         request: WitnessRequest,
+        submits: bool,
     ) -> tonic::Result<(Testimony, Api)> {
         let own = &[self.channels.api(validator)];
         let direct = put(own, WitnessRequest { validator: None, ..request.clone() });
@@ -48,7 +49,7 @@ impl Carriers {
             if !is_doubtful {
                 sleep(DOUBT_AFTER).await;
             }
-            self.carry(validator, request).await
+            self.carry(validator, request, submits).await
         });
         tokio::select! {
             answer = &mut direct => match answer {
@@ -71,12 +72,30 @@ impl Carriers {
         let (reached, _) = self
             .last_survey()
             .filter(|(reached, at)| at.elapsed() < SURVEY_LIFE && self.needs_carrier(validator, reached))?;
-        reached.iter().nth(validator.index() % reached.len()).map(|carrier| self.channels.api(carrier))
+        let ways = self.ways(&reached);
+        ways.get(validator.index() % ways.len()).cloned()
     }
 
-    async fn carry(&self, validator: ValidatorId, request: WitnessRequest) -> Option<(Testimony, Api)> {
-        let reached = Some(self.reached().await).filter(|reached| self.needs_carrier(validator, reached))?;
-        put(&Vec::from_iter(reached.iter().map(|carrier| self.channels.api(carrier))), request).await.ok()
+    /// No observer takes a question that `submits`.
+    async fn carry(
+        &self,
+        validator: ValidatorId,
+        request: WitnessRequest,
+        submits: bool,
+    ) -> Option<(Testimony, Api)> {
+        let is_of_use = |reached: &ValidatorSet| {
+            self.needs_carrier(validator, reached) && !(submits && reached.is_empty())
+        };
+        put(&self.ways(&Some(self.reached().await).filter(is_of_use)?), request).await.ok()
+    }
+
+    fn ways(&self, reached: &ValidatorSet) -> Vec<Api> {
+        let observers = self.channels.observers().filter(|_| reached.is_empty());
+        reached.iter().chain(observers).map(|carrier| self.channels.api(carrier)).collect()
+    }
+
+    fn has_way(&self, reached: &ValidatorSet) -> bool {
+        !reached.is_empty() || self.channels.observers().next().is_some()
     }
 
     fn needs_carrier(&self, validator: ValidatorId, reached: &ValidatorSet) -> bool {
@@ -84,7 +103,7 @@ impl Carriers {
     }
 
     fn are_too_few(&self, reached: &ValidatorSet) -> bool {
-        (1..self.enough()).contains(&reached.len())
+        reached.len() < self.enough() && self.has_way(reached)
     }
 
     /// So many validators include all the honest witnesses that any answer takes.
@@ -108,7 +127,7 @@ impl Carriers {
         let answers =
             calls.filter_map(std::future::ready).take(self.enough()).take_until(sleep(SURVEY_WAIT_MAX));
         let reached = ValidatorSet::from_iter(answers.collect::<Vec<_>>().await);
-        *self.survey.lock() = (!reached.is_empty()).then(|| (reached, Instant::now()));
+        *self.survey.lock() = self.has_way(&reached).then(|| (reached, Instant::now()));
         reached
     }
 }

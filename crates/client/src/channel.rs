@@ -83,6 +83,10 @@ impl Channels {
         self.observers.contains_key(&source)
     }
 
+    pub fn observers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.observers.keys().copied()
+    }
+
     pub fn api(&self, source: ValidatorId) -> Api {
         self.get(source).0.clone()
     }

@@ -196,7 +196,8 @@ impl Follower {
     /// The next block, and all that arrive during the round trip for a proof that they stand. Each comes with the bookmark
     /// from which to resume after it.
     ///
-    /// It waits as long as the network is proved idle. It fails if the block is pruned, or if no validator has served it for the
+    /// It waits as long as the network is proved idle, or is stalled by the word of too many validators for the rest to
+    /// be a quorum. It fails if the block is pruned, or if no validator has served it for the
     /// client's timeout; calling again carries on. It also fails if a recovery has given up a block that was read.
     /// Cancelling a call loses nothing, since the follower moves on only once nothing is left to wait for.
     pub async fn next(&mut self) -> Result<Vec<(FinalBlock, Bookmark)>, Error> {
@@ -244,13 +245,12 @@ impl Follower {
                 Ok(None) => {
                     self.trail.check_while_quiet(&self.client, self.next_height, &mut service).await?;
                 }
-                Err(error)
-                    if matches!(error, Error::Pruned { .. } | Error::NewerFormat { .. })
-                        || !service.bears_failure(&self.client, asked_at) =>
-                {
-                    return Err(error);
-                }
+                Err(error @ (Error::Pruned { .. } | Error::NewerFormat { .. })) => return Err(error),
                 Err(error) => {
+                    let awaited = (!must_exist).then_some(self.next_height);
+                    if !service.bears_failure(&self.client, asked_at, awaited).await {
+                        return Err(error);
+                    }
                     // A quiet stream is then no sign of an idle network.
                     must_exist |= matches!(error, Error::MaybePruned { .. });
                     sleep(REOPEN_PAUSE).await

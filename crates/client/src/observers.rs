@@ -110,7 +110,7 @@ impl Link {
     pub async fn put(&self, question: Bytes, submits: bool) -> tonic::Result<(Testimony, Api)> {
         let request = WitnessRequest { question, validator: Some(self.validator.0.into()) };
         match &self.route {
-            Route::Validator(carriers) => Box::pin(carriers.ask(self.validator, request)).await,
+            Route::Validator(carriers) => Box::pin(carriers.ask(self.validator, request, submits)).await,
             Route::Through(observers) if !submits => put(observers, request).await,
             _ => put(std::slice::from_ref(&self.api), WitnessRequest { validator: None, ..request }).await,
         }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use serde::Deserialize;
 use switchyard_api::question::Call;
 use switchyard_api::{Cause, REQUEST_BYTES_MAX, RecoverRequest, Refusal, StatusReply, StatusRequest};
@@ -19,6 +21,8 @@ use crate::{Client, Error, now};
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
+/// It outlasts the wait for a connection behind a firewall, and the question through a carrier after that.
+const STALL_SURVEY_MAX: Duration = Duration::from_secs(7);
 const CLOCK_ERROR_HARMLESS: Duration = Duration::from_millis(500);
 
 /// The part of a validator's status that a client acts on.
@@ -87,15 +91,18 @@ async fn overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setba
     serde_json::from_str(&status(link, network).await?.engine_json).map_err(Setback::lie)
 }
 
-/// As `overview`, for a caller that need not reach the validator itself. Release 0.7.0 does not testify to its status.
-async fn distant_overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setback> {
-    let reply = match status(link.clone(), network).await {
+/// As `status`, for a caller that need not reach the validator itself. Release 0.7.0 does not testify to its status.
+async fn distant_status(link: Arc<Link>, network: NetworkId) -> Result<StatusReply, Setback> {
+    match status(link.clone(), network).await {
         Err(failure @ Setback::Unreachable { .. }) => {
             link.witness(Call::GetStatus(StatusRequest {})).await.or(Err(failure))
         }
         reply => reply,
-    };
-    serde_json::from_str(&reply?.engine_json).map_err(Setback::lie)
+    }
+}
+
+async fn distant_overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setback> {
+    serde_json::from_str(&distant_status(link, network).await?.engine_json).map_err(Setback::lie)
 }
 
 impl Client {
@@ -178,6 +185,25 @@ impl Client {
             self.with_timeout(CONNECT_WAIT_MAX).close_period(newest.time.next()).await.ok();
         }
         Ok(self.id_time())
+    }
+
+    /// Whether so many validators say that they lack the block at `height`, and can have nothing ordered, that the rest are
+    /// no quorum. A few that are cut off from a running network cannot say so. Liars among them can only make the caller wait.
+    pub(crate) async fn is_stalled_before(&self, height: Height) -> bool {
+        let (client, network) = (Self { is_bulk: false, ..self.clone() }, *self.network_id());
+        let is_stalled = |validator| {
+            distant_status(client.link(validator).clone(), network).map(|reply| {
+                let Ok(reply) = reply else { return false };
+                let readiness =
+                    serde_json::from_str::<Overview>(&reply.engine_json).map(|its| its.check_ready());
+                reply.height < height.0 && matches!(readiness, Ok(Err(Setback::Refused { .. })))
+            })
+        };
+        let answers: FuturesUnordered<_> = self.validators().map(is_stalled).collect();
+        let enough = (answers.len() + 1).saturating_sub(self.epochs().current().quorum());
+        let stalled =
+            answers.filter(|its| std::future::ready(*its)).take(enough).take_until(sleep(STALL_SURVEY_MAX));
+        self.only.is_none() && stalled.count().await == enough
     }
 
     /// Fails if more validators than can lie say that a new id would be too early. A recent block spares the question.

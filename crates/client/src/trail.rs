@@ -40,9 +40,20 @@ impl Service {
         Self { served_at: Instant::now(), failing_since: None }
     }
 
-    /// Notes the failure of what was asked at `asked_at`, and says whether there is time for another try.
-    pub fn bears_failure(&mut self, client: &Client, asked_at: Instant) -> bool {
-        self.failing_since.get_or_insert(asked_at).elapsed() < client.timeout
+    /// Notes the failure of what was asked at `asked_at`, and says whether there is time for another try. The time begins
+    /// again while the network is stalled before the block `awaited`, since the reader then misses nothing.
+    pub async fn bears_failure(
+        &mut self,
+        client: &Client,
+        asked_at: Instant,
+        awaited: Option<Height>,
+    ) -> bool {
+        if self.failing_since.get_or_insert(asked_at).elapsed() < client.timeout {
+            return true;
+        }
+        let Some(awaited) = awaited else { return false };
+        let is_stalled = client.is_stalled_before(awaited).await;
+        self.failing_since.take_if(|_| is_stalled).is_some()
     }
 }
 
@@ -103,8 +114,9 @@ impl Trail {
             match self.require_standing(client, next).await {
                 Ok(()) => *service = Service::as_of_now(),
                 Err(error @ Error::GivenUp { .. }) => return Err(error),
-                Err(error) if !service.bears_failure(client, asked_at) => return Err(error),
-                Err(_) => {}
+                Err(error) => {
+                    service.bears_failure(client, asked_at, Some(next)).await.then_some(()).ok_or(error)?
+                }
             }
         }
         Ok(())

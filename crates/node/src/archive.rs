@@ -15,13 +15,37 @@ use crate::monitor::Monitor;
 
 const INTERVAL: Duration = Duration::from_secs(10);
 const INTERVAL_IN_MINIATURE: Duration = Duration::from_millis(200);
+/// A start on a full disk waits for so long at most, since there may be room enough to serve for a while.
+const AGEING_MAX: Duration = Duration::from_secs(5);
 
 /// Adds to the archive for as long as its second argument says so.
 pub(crate) type Write =
     Box<dyn FnMut(Option<&Archive>, &dyn Fn() -> bool) -> Result<(), ArchiveError> + Send>;
 
-/// Lets a replica that prunes behind the archive start from a full disk. With room, it does not look at the archive.
+/// Lets a replica that prunes start from a full disk. With room, it neither waits nor looks at the archive.
 pub(crate) fn make_room(
+    store: Option<&Store>,
+    disks: &Disks,
+    genesis: &Genesis,
+    settings: &Settings,
+) -> Result<(), StoreError> {
+    prune_behind(store, disks, genesis, settings)?;
+    let wait = |lacking: Duration| {
+        tracing::warn!(
+            lacking_seconds = lacking.as_secs(),
+            "the disk is full of blocks that are too new to prune"
+        );
+        let began = Instant::now();
+        std::thread::sleep(lacking.min(AGEING_MAX));
+        began.elapsed()
+    };
+    if switchyard_replica::age_on_full_disk(disks, genesis, settings, wait)? {
+        prune_behind(store, disks, genesis, settings)?;
+    }
+    Ok(())
+}
+
+fn prune_behind(
     store: Option<&Store>,
     disks: &Disks,
     genesis: &Genesis,

@@ -92,8 +92,12 @@ impl Live {
             .upgrade()
             .and_then(|ledger| Some(ledger.try_read_for(INTERVAL / 5)?.live().ok()?.roster()));
         let roster = roster.zip(sources.chain.as_ref()).map(|(roster, (network, history))| {
-            let reach =
-                Reach { network: *network, handoffs: history.handoffs(), height: history.tip().height };
+            let reach = Reach {
+                network: *network,
+                handoffs: history.handoffs(),
+                height: history.tip().height,
+                oldest: history.oldest(),
+            };
             sources.withdrawals.heed(roster, reach, |blocks| posts_in(history, blocks))
         });
         let Some(roster) = roster.filter(|roster| *roster != sources.roster) else { return };

@@ -16,12 +16,16 @@ use crate::NodeError;
 const FILE: &str = "withdrawn.json";
 /// The oldest are forgotten beyond this.
 const PER_MEMBER_MAX: usize = 256;
+/// After a start, so many of the newest blocks are searched for posts. Far fewer come between two looks.
+const LOOK_BACK_BLOCKS: u64 = 10_000;
 
 /// How far this machine's chain has come.
 pub(crate) struct Reach {
     pub network: NetworkId,
     pub handoffs: Handoffs,
     pub height: Height,
+    /// The oldest block that it holds.
+    pub oldest: Height,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -138,8 +142,15 @@ impl Withdrawals {
         reach: Reach,
         posts_in: impl FnOnce(RangeInclusive<Height>) -> Option<Vec<Post>>,
     ) -> Arc<Roster> {
+        match &self.last_look {
+            Some((_, then)) => self.forget_reposted(then.height, &reach, posts_in),
+            // It may have been killed before it could look at its newest blocks.
+            None => {
+                let seen = Height(reach.height.0.saturating_sub(LOOK_BACK_BLOCKS)).max(reach.oldest);
+                self.forget_reposted(seen, &reach, |blocks| posts_in(blocks).or(Some(Vec::new())));
+            }
+        }
         if let Some((earlier, then)) = self.last_look.take() {
-            self.forget_reposted(then.height, &reach, posts_in);
             // A retirement empties the list too, but withdraws nothing that its undoing should not bring back.
             let has_posted = |member: &&ValidatorId| {
                 roster.keeper(**member) == Some(**member)
@@ -233,10 +244,19 @@ mod tests {
         height: u64,
         listed: &[u8],
     ) -> Vec<u8> {
+        admitted_with_posts(withdrawals, handoffs, (height, listed), None)
+    }
+
+    fn admitted_with_posts(
+        withdrawals: &mut Withdrawals,
+        handoffs: Handoffs,
+        (height, listed): (u64, &[u8]),
+        posts: Option<Vec<Post>>,
+    ) -> Vec<u8> {
         let client_certificates = Some(listed.iter().map(|its| Digest([*its; 32])).collect());
         let contacts = [(ValidatorId(0), Contact { client_certificates, ..Contact::default() })].into();
-        let reach = Reach { network: Digest::ZERO, handoffs, height: Height(height) };
-        let heeded = withdrawals.heed(Roster { contacts, ..Roster::default() }.into(), reach, |_| None);
+        let reach = Reach { network: Digest::ZERO, handoffs, height: Height(height), oldest: Height(1) };
+        let heeded = withdrawals.heed(Roster { contacts, ..Roster::default() }.into(), reach, |_| posts);
         clients_of(&heeded, ValidatorId(0)).iter().map(|its| its.0[0]).collect()
     }
 
@@ -253,9 +273,8 @@ mod tests {
         assert_eq!((first.is_failing, admitted(&mut open().unwrap(), 1, &[1, 2])), (false, vec![2]));
     }
 
-    /// The withdrawal was in block 5 of a chain that a recovery has ended with block 3. The machine is killed between any two looks.
-    #[test]
-    fn a_post_that_comes_just_before_a_kill_admits_the_client_again() {
+    /// The withdrawal was in block 5 of a chain that a recovery has ended with block 3.
+    fn undone_withdrawal() -> (tempfile::TempDir, Handoffs) {
         let folder = tempfile::tempdir().unwrap();
         let first = &mut Withdrawals::open(folder.path()).unwrap();
         assert_eq!([admitted(first, 1, &[1, 2]), admitted(first, 5, &[2])], [vec![1, 2], vec![2]]);
@@ -267,6 +286,26 @@ mod tests {
         let certificate = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
         let mut handoffs = Handoffs::default();
         handoffs.extend([Handoff { header: Header { height: Height(3), ..header }, certificate }]);
+        (folder, handoffs)
+    }
+
+    #[test]
+    fn a_post_that_leaves_the_list_as_it_was_admits_the_client_again_after_a_kill() {
+        let (folder, handoffs) = undone_withdrawal();
+        let look = |post: u64| {
+            let (started, posts) = (
+                &mut Withdrawals::open(folder.path()).unwrap(),
+                vec![(Height(post), ValidatorId(0), Digest([1; 32]))],
+            );
+            admitted_with_posts(started, handoffs.clone(), (6, &[1, 2]), Some(posts))
+        };
+        assert_eq!([2, 6].map(look), [vec![2], vec![1, 2]]);
+    }
+
+    /// The machine is killed between any two looks.
+    #[test]
+    fn a_post_that_comes_just_before_a_kill_admits_the_client_again() {
+        let (folder, handoffs) = undone_withdrawal();
         let look = |(height, listed): (u64, &[u8])| {
             admitted_after(&mut Withdrawals::open(folder.path()).unwrap(), handoffs.clone(), height, listed)
         };
@@ -284,7 +323,7 @@ mod tests {
             Roster { contacts: [(member, Contact::default())].into(), departures, ..Roster::default() };
         first.heed(
             left.into(),
-            Reach { network: Digest::ZERO, handoffs: Handoffs::default(), height },
+            Reach { network: Digest::ZERO, handoffs: Handoffs::default(), height, oldest: Height(1) },
             |_| None,
         );
         assert_eq!(admitted(&mut Withdrawals::open(folder.path()).unwrap(), 1, &[1]), [1]);

@@ -56,9 +56,10 @@ impl ByAccount {
                             trail.check_while_quiet(client, place.next, &mut service).await?;
                             continue;
                         }
-                        Err(Error::Unavailable { .. } | Error::Behind { .. })
-                            if service.bears_failure(client, asked_at) =>
-                        {
+                        Err(error @ (Error::Unavailable { .. } | Error::Behind { .. })) => {
+                            if !service.bears_failure(client, asked_at, Some(place.next)).await {
+                                return Err(error);
+                            }
                             sleep(RETRY_PAUSE).await;
                             continue;
                         }

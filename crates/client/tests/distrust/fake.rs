@@ -68,6 +68,8 @@ pub enum Conduct {
     Drips,
     /// Opens streams of blocks and of movements, and sends nothing on them.
     FeignsIdleness,
+    /// Says `behind` to every read, and that it has no quorum.
+    LacksQuorum,
     /// Streams one true block, and the rest as soon as it is given another conduct.
     Lingers,
     /// Has pruned this block, and holds the others.
@@ -315,6 +317,7 @@ impl Fake {
             Conduct::Frozen | Conduct::Babbles => std::future::pending().await,
             Conduct::Down | Conduct::Distant => Err(Status::unavailable("down")),
             Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
+            Conduct::LacksQuorum => Err(Refusal::new(Cause::Behind, 0, "there is no quorum").into()),
             Conduct::Slow => tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(conduct)).await,
             Conduct::Pauses => tokio::time::sleep(Duration::from_secs(8)).map(|()| Ok(conduct)).await,
             _ => Ok(conduct),
@@ -666,6 +669,19 @@ impl Validator for Service {
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
         let network = Bytes::copy_from_slice(&self.0.chain.lock().genesis.id().0);
+        if *self.0.conduct.lock() == Conduct::LacksQuorum {
+            let engine_json = r#"{"phase": {"phase": "voting"}, "quorum": 5, "voters": 1, "network_time": 0, "wall_time": 0,
+                "peers": [], "evidence": []}"#;
+            let (validator, height) = (self.0.id.0.into(), self.0.chain.lock().blocks.len() as u64);
+            let reply = StatusReply {
+                network,
+                validator,
+                height,
+                engine_json: engine_json.into(),
+                ..StatusReply::default()
+            };
+            return Ok(Response::new(reply));
+        }
         Ok(Response::new(StatusReply { network, ..StatusReply::default() }))
     }
 

@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
-use crate::ledger::VALIDATORS;
+use crate::ledger::{LIARS_MAX, VALIDATORS};
 use crate::reads::three_blocks;
 
 const HOLDERS: [Holder; 2] = [Holder::Account(AccountId(1)), Holder::Member(ValidatorId(1))];
@@ -59,6 +59,22 @@ async fn a_quiet_feed_outlasts_a_stall_that_is_shorter_than_its_timeout() {
         tokio::time::timeout(Duration::from_secs(18), next).await.is_err()
     };
     assert_eq!(tokio::join!(outlasts(HOLDERS[0]), outlasts(HOLDERS[1])), (true, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_outlasts_any_stall_of_which_too_many_tell_for_the_rest_to_be_a_quorum() {
+    tick_while_idle();
+    let waits = async |holder, stalled| {
+        let net = three_blocks(&[FeignsIdleness; VALIDATORS]);
+        let client = net.client.with_timeout(Duration::from_secs(2));
+        let mut feed = client.feed(holder, Height(4), None, None).await.unwrap();
+        (0..VALIDATORS).for_each(|peer| net.set(peer, if peer < stalled { LacksQuorum } else { Down }));
+        tokio::time::timeout(Duration::from_secs(20), feed.next()).await.is_err()
+    };
+    let cases = HOLDERS
+        .into_iter()
+        .flat_map(|holder| [LIARS_MAX, LIARS_MAX + 1].map(|stalled| waits(holder, stalled)));
+    assert_eq!(futures_util::future::join_all(cases).await, [false, true, false, true]);
 }
 
 #[tokio::test]

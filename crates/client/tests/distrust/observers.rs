@@ -70,6 +70,14 @@ async fn one_sound_source_is_enough_whatever_an_observer_does() {
 }
 
 #[tokio::test]
+async fn one_validator_that_holds_a_block_is_enough_beside_a_frozen_observer() {
+    let net = three_blocks(&[Lacks(2); VALIDATORS - 1]);
+    // A read that waited for the observer would outlast the test.
+    let client = observed(&net, &[Frozen], true).with_timeout(Duration::from_secs(3600));
+    tokio::time::timeout(Duration::from_secs(120), client.block(Height(2))).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_block_is_called_pruned_only_once_every_observer_has_said_so() {
     let net = three_blocks(&[Lacks(2); VALIDATORS]);
     let read = async |second| observed(&net, &[Lacks(2), second], true).block(Height(2)).await;

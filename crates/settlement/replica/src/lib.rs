@@ -43,7 +43,9 @@ pub use founding::FoundingFile;
 pub use import::OldNameList;
 pub use memory::Memory;
 pub use names::CertifiedNames;
-pub use open::{Replica, ReplicaError, make_room, make_room_behind_archive, open, rewind_to_block};
+pub use open::{
+    Replica, ReplicaError, age_on_full_disk, make_room, make_room_behind_archive, open, rewind_to_block,
+};
 pub use portable::{Export, NamePage, NameShelf, Offer, SnapshotPart, SnapshotSource, check_pieces};
 pub use reader::Reader;
 pub use serve::Served;

@@ -4,6 +4,7 @@
 //! it holds, until its chores have fetched what is missing and ask for a new start.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use switchyard_ledger::Unreadable;
@@ -112,6 +113,32 @@ pub fn rewind_to_block(disks: &Disks, height: Height) -> Result<bool, StoreError
         disks.data.remove(&SnapshotFile::name(later)).and_then(|()| disks.data.sync())?;
     }
     rewind.apply(disks).map(|()| true)
+}
+
+/// A process that fails at once on a full disk adds no running time, so its blocks would never grow old enough to be pruned.
+/// If that may be the case, this lets it `wait` for up to the time that they lack, and counts the time that it says has passed.
+/// Returns whether it has waited.
+pub fn age_on_full_disk(
+    disks: &Disks,
+    genesis: &Genesis,
+    settings: &Settings,
+    wait: impl FnOnce(Duration) -> Duration,
+) -> Result<bool, StoreError> {
+    let Some(retain) = settings.retain.filter(|_| !has_room(disks, settings.segment_bytes)) else {
+        return Ok(false);
+    };
+    let origins = Origins { disks, genesis, network: genesis.id(), protocols: &[] };
+    let (_, listed) = prepare(&origins, settings)?;
+    let (mut tenure, Some(newest)) = (Tenure::open(&disks.data, &origins.network)?, listed.last()) else {
+        return Ok(false);
+    };
+    let lacking = retain.saturating_sub(tenure.age_of(newest.height));
+    if lacking.is_zero() || has_room(disks, settings.segment_bytes) {
+        return Ok(false);
+    }
+    let tip = newest.height.max(tenure.newest());
+    tenure.note(Time(0), tip)?;
+    tenure.note(Time(0) + wait(lacking), tip).map(|()| true)
 }
 
 fn prepare(origins: &Origins, settings: &Settings) -> Result<(Scan, Vec<Listed>), StoreError> {

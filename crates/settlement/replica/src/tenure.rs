@@ -76,6 +76,11 @@ impl Tenure {
         self.slots.write(0, &self.samples)
     }
 
+    /// The highest block that has been noted.
+    pub fn newest(&self) -> Height {
+        self.samples.reached.last().map_or(Height(0), |(height, _)| *height)
+    }
+
     /// It has held the block at `height` for at least this long.
     pub fn age_of(&self, height: Height) -> Duration {
         self.samples.age_of(height)

@@ -1,4 +1,4 @@
-//! A client that reaches only one validator, which prunes.
+//! A client that reaches only one validator or observer, which prunes.
 
 use switchyard_client::{Client, Network, Options};
 use switchyard_types::{Height, ValidatorId};
@@ -31,4 +31,25 @@ fn a_block_from_before_the_checkpoint_is_carried() {
     runtime.block_on(read()).unwrap();
     net.folder.run("checkpoint --out checkpoint.json").done();
     runtime.block_on(read()).expect("its ancestry is not carried");
+}
+
+#[test]
+fn a_listed_observer_carries_what_it_has_pruned_to_a_client_that_reaches_no_validator() {
+    let net = &mut Net::start(1000);
+    net.folder.is_miniature = true;
+    let folder = &net.folder;
+    let observer = Observer::ready(folder, "--dir observer --prune-after-seconds 1");
+    let old = number(&folder.run(PAY).done()["height"]);
+    await_that("it prunes", || {
+        (0..20).for_each(|_| _ = folder.run(PAY).done());
+        observer.metric("oldest_height") > Some(old as f64 + 1.0)
+    });
+    let mut network = Network::load(&folder.path("")).unwrap();
+    let wall = tokio::net::TcpSocket::new_v4().unwrap();
+    wall.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    network.validators.iter_mut().for_each(|its| its.api = wall.local_addr().unwrap().to_string());
+    super::with_client(Network { observers: vec![observer.api.to_string()], ..network }, async |client| {
+        client.block(Height(old)).await.unwrap();
+        client.account(switchyard_types::AccountId(1), Some(Height(old))).await.unwrap();
+    });
 }

@@ -95,5 +95,9 @@ async fn a_client_with_many_connections_leaves_a_new_follower_a_place() {
         streams.push(other.follow_blocks(span()).await.expect("one client holds every place"));
     }
     assert_eq!(cause(other.follow_blocks(span()).await), Cause::Busy);
-    assert_eq!(cause(validator.api().follow_blocks(span()).await), Cause::Busy);
+    // A further connection of the first client gets a turn at one of that client's places.
+    while let Err(refusal) = validator.api().follow_blocks(span()).await {
+        assert_eq!(cause::<()>(Err(refusal)), Cause::Busy);
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }

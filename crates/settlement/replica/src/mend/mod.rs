@@ -343,19 +343,32 @@ impl Mender {
             self.seek = Some(Seek { is_for_edge: true, asked: None, ..seek });
             return Ok(());
         }
+        if let Some(named) = seek.named {
+            return self.take_place(now, Seek { is_for_edge: false, ..seek }, Some(named));
+        }
+        // So may it within damage, if the history after it is whole.
+        if !seek.is_gap && place.is_some_and(|place| !self.history.lies_in_damage(place.point)) {
+            self.seek = Some(Seek { is_for_edge: true, named: place, asked: None, ..seek });
+            return Ok(());
+        }
         self.take_place(now, seek, place)
     }
 
     pub fn take_edge(&mut self, now: Time, point: Point, height: Height) -> Result<(), StoreError> {
         let Some(seek) = self.seek.take_if(|seek| seek.is_for_edge) else { return Ok(()) };
-        let place = seek.check_edge(point, height);
-        self.take_place(now, seek, place)
+        let edge = seek.check_edge(point, height);
+        let Some(named) = seek.named else { return self.take_place(now, seek, edge) };
+        match edge.filter(|edge| edge.point < named.point && self.history.lies_in_damage(edge.point)) {
+            Some(edge) => self.take_place(now, seek, Some(edge)),
+            None => self.take_place(now, Seek { is_for_edge: false, ..seek }, Some(named)),
+        }
     }
 
     fn take_place(&mut self, now: Time, seek: Seek, place: Option<Reach>) -> Result<(), StoreError> {
         let Seek { peer, since, places_left, .. } = seek;
         if let Some(from) = place {
-            let seek = Seek { after: from.point, places_left: places_left - 1, asked: None, ..seek };
+            let seek =
+                Seek { after: from.point, places_left: places_left - 1, named: None, asked: None, ..seek };
             return self.begin_patch(now, peer, from, since, Some(seek));
         }
         self.lacking.entry(seek.hole.start).or_default().insert(peer);
@@ -395,6 +408,7 @@ impl Mender {
             Some(gap) => Seek::in_gap(peer, after..gap.end.point, self.fetched_since()),
             None => Seek::in_damage(peer, after..self.history.end()),
         });
+        let seek = Seek { is_for_edge: seek.is_for_edge && seek.is_gap, ..seek };
         let has_left_damage = || seek.places_left == 0 && !self.history.lies_in_damage(after);
         if seek.hole.end <= after || !seek.is_gap && (self.stands_still() || has_left_damage()) {
             self.pass_hole(now, peer, seek.hole.start);

@@ -27,6 +27,8 @@ pub(super) struct Seek {
     /// The peer has no certified place to name, so it is asked for the *edge* at which its history goes on after a hole of
     /// its own. Only the commit that follows can prove that.
     pub is_for_edge: bool,
+    /// Within damage, the certified place that it named before it was asked for the edge.
+    pub named: Option<Reach>,
     /// How many more it may name. Damage may follow one.
     pub places_left: u32,
     pub asked: Option<Time>,
@@ -41,6 +43,7 @@ impl Seek {
             peer,
             is_gap: true,
             is_for_edge: false,
+            named: None,
             places_left: PLACES_MAX,
             asked: None,
         }

@@ -104,6 +104,26 @@ fn turning_pruning_on_starts_a_validator_whose_disk_is_full() {
 }
 
 #[test]
+fn starts_that_fail_on_a_full_disk_add_running_time_until_its_blocks_may_be_pruned() {
+    let chain = Chain::new(4, 200);
+    let mut machine = Machine::new(&chain, SETTINGS);
+    machine.run_to(chain.turns.len() - 20);
+    // Every block now counts as new, as after a quick catch-up.
+    ["spare", "tenure"].iter().for_each(|file| machine.data.remove(file).unwrap());
+    drop(machine.start().unwrap());
+    machine.data.set_capacity(Some(machine.data.used() + 2 * SETTINGS.segment_bytes as usize));
+    machine.settings.retain = Some(Duration::from_secs(10));
+    let disks = switchyard_replica::Disks::memory(&machine.data, &machine.mark);
+    let has_pruned = [(); 3].map(|()| {
+        let (genesis, settings, wait) =
+            (&chain.genesis, &machine.settings, |lacking: Duration| lacking.min(Duration::from_secs(4)));
+        assert!(switchyard_replica::age_on_full_disk(&disks, genesis, settings, wait).unwrap());
+        machine.start().unwrap().history().oldest() > Height(1)
+    });
+    assert_eq!(has_pruned, [false, false, true]);
+}
+
+#[test]
 fn a_full_disk_is_pruned_at_a_start_only_as_far_as_the_archive_has_been_read_back() {
     let chain = Chain::new(4, 200);
     let mut machine = Machine::new(&chain, SETTINGS);

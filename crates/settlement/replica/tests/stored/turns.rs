@@ -418,3 +418,26 @@ fn a_search_by_time_never_passes_over_the_hole_before_such_a_commit() {
         assert!(process.history().height_at(time).ok().is_none_or(|found| Some(found) == first));
     }
 }
+
+#[test]
+fn the_first_commit_after_a_holders_hole_mends_damage_that_began_in_the_same_place() {
+    let sound = Machine::at_tip(&CHAIN, SETTINGS).0;
+    for segments in sound.files(".log")[1..20].windows(3) {
+        let [holder, own] = [1, 3].map(|lost| {
+            let machine = sound.backup();
+            segments[..lost].iter().for_each(|segment| machine.data.remove(segment).unwrap());
+            machine
+        });
+        let (holder, mut process) = (holder.start().unwrap().replica.reader, own.start().unwrap());
+        let lost = |history: &History| {
+            Vec::from_iter((1..CHAIN.tip.header.height.0).filter(|its| history.commit(Height(*its)).is_err()))
+        };
+        assert_ne!(lost(process.history()), lost(holder.history()));
+        process.ask(&[&holder], 120).unwrap();
+        assert_eq!(
+            lost(process.history()),
+            lost(holder.history()),
+            "damage is left that the holder could mend"
+        );
+    }
+}

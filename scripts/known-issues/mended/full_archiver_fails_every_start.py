@@ -42,10 +42,6 @@ with Net(4, "--accounts", 100, port=7400) as net:
             archiver = start()
         time.sleep(1)
     print(*[line[:300] for line in archiver.log().splitlines()][-5:], sep="\n")
-    subprocess.run(f"df {folder}; ls -ls {folder}/data", shell=True)
-    print(
-        *[line[40:260] for line in archiver.log().splitlines() if "starting an" not in line][-200:], sep="\n"
-    )
     figure = f"the network is at {height}, the archive at {metric(http_of(net, 0), 'archive_height')}; the archiver's exit is {archiver.poll()}"
     expect(done, figure)
     print(figure)
