@@ -1,9 +1,12 @@
 //! What the adapter remembers of accounts and currencies, so that a payment need not wait for a read.
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use switchyard_client::{Cause, Proofs};
 use switchyard_types::{Account, AccountId, CurrencyId, Generation, Height};
+use tokio::time::timeout;
 
 use crate::caller::Caller;
 use crate::money::Unit;
@@ -13,6 +16,8 @@ use crate::service::Adapter;
 
 /// They take about 300 MB.
 const REMEMBERED_MAX: usize = 14_000_000;
+/// The index usually reaches the height of a read much sooner.
+const DOUBT_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Accounts(RwLock<Known>);
@@ -24,6 +29,7 @@ struct Known {
     accounts: HashMap<AccountId, Option<OwnAccount>>,
     /// The highest block at which one of them was read.
     read_at: Height,
+    times_forgotten: u64,
     units: Vec<Unit>,
 }
 
@@ -53,6 +59,15 @@ impl Accounts {
             .iter()
             .find(|(_, own)| own.is_some_and(|own| own.key == Some(key)))
             .map(|(id, _)| *id)
+    }
+
+    /// Whoever has named a block beyond the `latest` may have been wrong about any account.
+    fn forget_if_above(&self, latest: Height) {
+        let known = &mut *self.0.write();
+        if known.read_at > latest {
+            (known.accounts, known.read_at) = Default::default();
+            known.times_forgotten += 1;
+        }
     }
 
     /// The account may have been given another key.
@@ -119,6 +134,7 @@ impl Adapter {
 
     /// The account's key. Unless the index is known to have all that earlier keys have paid, also the block up to which they may have.
     pub async fn key_for(&self, caller: &Caller, id: AccountId) -> Result<(KeyNumber, Option<Height>)> {
+        let times_forgotten = self.accounts.0.read().times_forgotten;
         let mut own = Some(self.own(caller, id).await?).filter(|own| own.key.is_some());
         if own.is_none() {
             let generation = self.client.generation();
@@ -133,7 +149,33 @@ impl Adapter {
                 Kind::Forbidden.because(format!("adapter.toml does not list the key of account {id}"))
             );
         };
-        Ok((key, was_ahead.then(|| self.accounts.0.read().read_at)))
+        let known = self.accounts.0.read();
+        // If its height has just been forgotten, it takes a proof.
+        let height = if known.times_forgotten == times_forgotten { known.read_at } else { Height(u64::MAX) };
+        Ok((key, was_ahead.then_some(height)))
+    }
+
+    /// Waits until the index has all that earlier keys have paid from the account. That is by the `height` which [`Self::key_for`] has
+    /// given with `key`. False if the generation has ended, or if the account is not as it was remembered.
+    pub async fn reach_key(
+        &self,
+        generation: Generation,
+        id: AccountId,
+        key: KeyNumber,
+        height: Height,
+    ) -> Result<bool> {
+        if let Ok(reached) = timeout(DOUBT_AFTER, self.reach(generation, height)).await {
+            return reached;
+        }
+        // Nothing has proved that height, which may be one of a chain that has been given up.
+        let currency = self.own(&Caller::of_all_accounts(), id).await?.currency;
+        let proved = Box::pin(self.client.latest_account(id, Proofs::Checked)).await?;
+        if proved.0 < height {
+            self.accounts.forget_if_above(proved.0);
+        }
+        let (height, own) = (proved.0, self.remember(id, generation, proved));
+        Ok(own.is_some_and(|own| (own.key, own.currency) == (Some(key), currency))
+            && self.reach(generation, height).await?)
     }
 
     pub async fn unit(&self, currency: CurrencyId) -> Result<Unit> {
