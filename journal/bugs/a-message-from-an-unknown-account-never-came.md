@@ -12,6 +12,9 @@
 
 **Cost.** A payment with a digest from an unlisted account to a bank's now causes reminders, although it may never have had a message. So those have a queue of their own, and `/v1/iso20022/missing` leaves them out.
 
-**What is left.** If the unknown account is the payee's, the message does not come. Only the payer could vouch for it, and could then pay an accomplice at the payee's member and have the bank credit the amount. The expected failure `a_message_comes_to_an_account_that_its_payee_has_never_listed` shows it.
+**A second fix.** The message still did not come if the unknown account was the payee's, or if the payer's BIC was unknown. The payer must not vouch for those, since it could pay an accomplice at the payee's member and have the bank credit the amount.
+So the payee asks all adapters, and believes those of more members than can lie. It also asks for the messages of a bank's lines to unknown accounts, in the second queue.
+`a_message_comes_if_more_members_than_can_lie_have_had_its_directory` fails with the program from before. A delivery with unknown accounts now takes up to two seconds to refuse.
 
-Nor does a message come from a BIC that the payee has never listed, since no adapter speaks for that. The expected failure `a_message_comes_from_a_bic_that_its_payee_has_never_listed` shows it.
+**What is left.** With fewer witnesses, an honest payer looks like one that lies. The expected failures `a_message_comes_to_an_account_that_its_payee_has_never_listed` and `a_message_comes_from_a_bic_that_its_payee_has_never_listed` show it.
+If neither account is known, nobody is asked for the message, and the paying bank must send it again.

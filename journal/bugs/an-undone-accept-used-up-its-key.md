@@ -16,6 +16,9 @@ message too.
 A rule without notes could free every hold that was open across a loss. But a bank may have heard that hold's rejection, and may have
 replaced it. Nothing on the standing chain tells the two cases apart.
 
+The undone accept's receipt would prove that no bank has heard of a rejection on that chain. But a standby lacks the receipt, and answers `AB05` on the new chain all the same. To keep it from that, every hold that
+expires across a loss would have to stay `PDNG` for good.
+
 ## The tests
 
 `adapter::an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again` in the `operating` tests is an expected failure.

@@ -15,6 +15,15 @@ In that run, `an_instant_payment_is_accepted_rejected_timed_out_or_returned` got
 `a_new_index_pays_no_old_key_while_it_reads_them` failed with a first version of the fix, which judged a gap by its last block alone.
 `a_probe_of_a_pruned_block_does_not_wait_for_a_silent_validator` covers the probes.
 
+**Times.** These are from the start of a new index until it paid, on a pruned network of four and a crowded machine. They include the reading of some hundred full blocks, which took from 6 s to over 20 s.
+
+| One validator | Before, one run | After, three runs |
+|---|---|---|
+| Killed | 78 s | 66, 74 and 80 s |
+| Frozen | 140 s | 88, 120 and 135 s |
+
+The fastest run of each kind was traced. From the last block that it could read, the adapter waited 60 s for the killed validator and 64 s for the frozen one. The slower runs were not traced. The tester's 309 s did not show before the fix either.
+
 **What is left, and why.** Take two chains that differ only in one unread block, which has paid a key on one of them. Until the adapter reads that block, it has the same index and the same request on both. So it either pays the key twice on one, or holds up a new key on the other.
 The ledger's state cannot decide it, since that has no keys. Each kind of gap takes one side, and has an expected failure for the other.
 

@@ -30,6 +30,7 @@ pub const REMINDER_PATH: &str = "/v1/peer/reminders";
 pub const RECALL_PATH: &str = "/v1/peer/recalls";
 pub const RECALLED_PATH: &str = "/v1/peer/recalled";
 pub const BICS_PATH: &str = "/v1/peer/bics";
+pub const OWNERSHIP_PATH: &str = "/v1/peer/ownerships";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
 const BICS_BYTES_MAX: usize = 4 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -120,6 +121,11 @@ impl Courier {
         let response = self.exchange(BICS_PATH, question).await;
         let body = Limited::new(response.into_body(), BICS_BYTES_MAX).collect().await;
         body.ok().and_then(|body| borsh::from_slice(&body.to_bytes()).ok()).unwrap_or_default()
+    }
+
+    /// Whether the other adapter [bears witness](super::witnesses). One of release 0.7.0 does not.
+    pub async fn confirms(&self, ownership: Bytes) -> bool {
+        self.post(OWNERSHIP_PATH, ownership).await
     }
 
     async fn post(&self, path: &str, body: Bytes) -> bool {

@@ -61,7 +61,7 @@ pub struct Compared {
 #[derive(Clone, Copy)]
 pub enum Queue {
     From(AccountId),
-    /// From unknown accounts at the same member. Most never had a message, so they must not hold up the bank's own.
+    /// From unknown accounts at the same member, or from this account to unknown ones. Most never had a message, so they must not hold up the bank's own.
     Beside(AccountId),
 }
 

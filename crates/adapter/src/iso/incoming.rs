@@ -11,6 +11,7 @@ use switchyard_types::*;
 use super::inbox::{Change, Letter};
 use super::message::Instruction;
 use super::standing::{Proved, generation_at};
+use super::witnesses::Ownership;
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::proof::Proof;
@@ -110,11 +111,7 @@ impl Adapter {
         let (_, until) = booked.placed_hold().unwrap_or_default();
         let (directory, identities) = (&self.iso.directory, instruction.identities(&self.iso.directory));
         let Transfer { from, to, .. } = booked.line.transfer;
-        let were_theirs = directory.gave(&instruction.payee, to, booked.time)
-            && (directory.gave(&instruction.payer, from, booked.time)
-                // The bank's own adapter may vouch for an account that this one has never had in its directory.
-                || booked.outcome == Outcome::Settled
-                    && self.is_vouched_for(&instruction.payer, booked, salt).await?);
+        let were_theirs = self.were_theirs(instruction, booked, salt).await;
         let accounts = if were_theirs { [from, to] } else { instruction.accounts(directory)? };
         let identity =
             *identities.iter().find(|identity| identity.is_of(&booked.line)).unwrap_or(&identities[0]);
@@ -143,6 +140,25 @@ impl Adapter {
         let letter = Letter { proved: proved.clone(), message: instruction.alone(), header };
         let has_both = booked.placed_hold().is_some() && ids.uetr.is_some() && !ids.transaction.is_empty();
         self.iso.inbox.change(Change::Add(letter.into(), has_both.then(|| ids.transaction.clone()))).await
+    }
+
+    /// Whether the line's accounts were those of the banks that its message names. Only for money that has moved does it ask others.
+    async fn were_theirs(
+        &self,
+        Instruction { payer, payee, .. }: &Instruction,
+        booked: &Booked,
+        salt: &[u8; 32],
+    ) -> bool {
+        let (directory, Transfer { from, to, .. }) = (&self.iso.directory, &booked.line.transfer);
+        let (time, is_settled) = (booked.time, booked.outcome == Outcome::Settled);
+        let is_witnessed = async |bank: &str, account| {
+            is_settled && self.is_witnessed(&Ownership { bank: bank.into(), account, time }).await
+        };
+        (directory.gave(payee, *to, time) || is_witnessed(payee, *to).await)
+            && (directory.gave(payer, *from, time)
+                // The bank's own adapter may vouch for an account that this one has never had in its directory.
+                || is_settled && self.is_vouched_for(payer, booked, salt).await == Ok(true)
+                || is_witnessed(payer, *from).await)
     }
 
     /// An adapter that has just started knows of none, and so cannot tell which of its letters stand.

@@ -149,7 +149,8 @@ pub async fn get_missing(
     for (number, proved) in inbox.missing_after(query.after.unwrap_or(0))? {
         let Booked { height, index, time, line, .. } = &proved.booked;
         page.next = Some(number);
-        let is_due = *time >= kept_from && adapter.iso.directory.couriers.contains_key(&line.transfer.from);
+        let is_banks = |account| adapter.iso.directory.couriers.contains_key(account);
+        let is_due = *time >= kept_from && is_banks(&line.transfer.from) && is_banks(&line.transfer.to);
         if is_due
             && caller.lists(line.transfer.to)
             && proved.stands(&adapter.client)

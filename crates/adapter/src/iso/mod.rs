@@ -34,6 +34,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod witnesses;
 mod xml;
 
 use std::path::Path;
@@ -60,6 +61,7 @@ pub struct Iso {
     for_refused: decoder::Decoder,
     recalls: recall::Recalls,
     turns: turns::Turns,
+    witnesses_turn: tokio::sync::Mutex<()>,
     certified: incoming::Certified,
     /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
     secret: [u8; 32],
@@ -91,6 +93,7 @@ impl Iso {
             for_refused: decoder::Decoder::with_threads(1),
             recalls: Default::default(),
             turns: Default::default(),
+            witnesses_turn: Default::default(),
             certified: Default::default(),
             secret,
         })

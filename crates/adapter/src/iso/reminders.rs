@@ -71,12 +71,16 @@ impl Adapter {
                 for booked in lines {
                     let (from, to) = (booked.line.transfer.from, booked.line.transfer.to);
                     if needs_letter(&booked)
-                        && banks.contains_key(&to)
+                        && (banks.contains_key(&to) || banks.contains_key(&from))
                         && self.is_members(to).await?
                         && !inbox.has(&booked)?
                     {
-                        let (queues, proved) =
-                            (self.queues_for(from, &mut members).await?, Proved { generation, booked });
+                        // An account that no directory here has had may have been a bank's.
+                        let queues = match banks.contains_key(&to) {
+                            true => self.queues_for(from, &mut members).await?,
+                            false => vec![Queue::Beside(from)],
+                        };
+                        let proved = Proved { generation, booked };
                         missing.extend(queues.into_iter().map(|queue| (queue, proved.clone())));
                     }
                 }

@@ -16,7 +16,8 @@ use utoipa_axum::routes;
 
 use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
 use super::courier::{
-    BICS_PATH, DELIVERY_PATH, DELIVERY_TYPE, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH, REMINDER_PATH,
+    BICS_PATH, DELIVERY_PATH, DELIVERY_TYPE, OWNERSHIP_PATH, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH,
+    REMINDER_PATH,
 };
 use super::frame::FRAME_BYTES_MAX;
 use super::keys::{Twin, twins};
@@ -53,6 +54,7 @@ pub fn routes() -> Routes {
         .route(RECALL_PATH, post(take_recall))
         .route(RECALLED_PATH, post(take_recalled))
         .route(BICS_PATH, post(tell_bics))
+        .route(OWNERSHIP_PATH, post(confirm_ownership))
 }
 
 /// Send a pacs.008, a pacs.009, a pacs.004, a pacs.028, or your pacs.002 as a payee.
@@ -203,6 +205,10 @@ async fn take_recalled(State(adapter): Shared, request: Request) -> Result<Statu
 
 async fn tell_bics(State(adapter): Shared, request: Request) -> Result<Vec<u8>> {
     Ok(encode(&adapter.iso.directory.answer(&from_peer(&RECALL, request).await?)))
+}
+
+async fn confirm_ownership(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    adapter.bear_witness(&from_peer(&RECALL, request).await?).map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Read an account's statement as a camt.053.

@@ -95,7 +95,20 @@ fn an_amended_message_pays_nothing_although_no_adapter_knows_the_former_bic() {
     assert!(gain_after_a_new_bic("6.00", "new") <= 500, "the amended message has paid again");
 }
 
-/// A known issue: a payer must not be believed when it says that an unknown account was the payee's.
+#[test]
+fn a_message_comes_if_more_members_than_can_lie_have_had_its_directory() {
+    for (old, new) in [("EUR = 1", "EUR = 9"), (A, "DDDDDEFF")] {
+        let (net, mut banks) = (start_net(), Banks::new());
+        expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
+        drop(banks.start(&net.folder, 2, "c"));
+        banks.directory = banks.directory.replace(old, new);
+        let [_a, _c, b] =
+            [(0, "a"), (2, "c"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        await_letter(&b, &mut "0".into(), &uetr(1));
+    }
+}
+
+/// A known issue: a payer must not be believed when it says that an unknown account was the payee's, and here nobody else does.
 #[test]
 #[should_panic(expected = "the payee refuses the message")]
 fn a_message_comes_to_an_account_that_its_payee_has_never_listed() {
@@ -135,7 +148,7 @@ fn a_message_that_both_adapters_have_lost_comes() {
     });
 }
 
-/// A known issue: no adapter in the payee's directory speaks for that name.
+/// A known issue: only the payer's adapter speaks for that name.
 #[test]
 #[should_panic(expected = "the payee refuses the message")]
 fn a_message_comes_from_a_bic_that_its_payee_has_never_listed() {
