@@ -77,6 +77,7 @@ impl Adapter {
             let mut claims = vec![self.claims.take(Subject::Key(key)).await?];
             // Only a look-up during the tenure shows that the key is unused.
             let licence = async {
+                self.outlast_strays(key).await?;
                 let (tenure, signing_key) = self.licence(caller, line.transfer.from, unit).await?;
                 Result::<_>::Ok((
                     tenure,
@@ -105,6 +106,7 @@ impl Adapter {
             );
             if let Some(original) = line.detail.tag.filter(|_| line.detail.is_return).map(Tag) {
                 claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
+                self.outlast_strays(original).await?;
                 match self.require_returnable(original, conditions.original, &line.transfer, unit).await {
                     // A successor may have made this very return.
                     Err(_) if !self.lasts(&tenure, Some(signing_key)).await? => continue,
@@ -151,7 +153,11 @@ impl Adapter {
             let (key, since) = self.key_for(caller, from).await?;
             match since {
                 _ if !self.is_fenced(&tenure, key, from).await? => {}
-                Some(height) if !self.reach(tenure.generation, height).await? => _ = tenure.ended().await,
+                Some(height) if !self.reach_key(tenure.generation, from, key, height).await? => {
+                    if self.client.generation() != tenure.generation {
+                        tenure.ended().await;
+                    }
+                }
                 _ => return Ok((tenure, key)),
             }
         }
@@ -231,6 +237,7 @@ impl Adapter {
                 if self.is_used(key, life, is_asked).await? {
                     return Result::<_>::Ok(None);
                 }
+                self.outlast_strays(key).await?;
                 let Some(tenure) = self.pays_alone_from(payers).await? else { return Ok(None) };
                 Ok(Some((tenure, self.require_history(payers, None).await?)))
             };
@@ -244,6 +251,7 @@ impl Adapter {
             let _claim = self.claims.take(Subject::Key(key)).await?;
             if !self.is_used(key, life, is_asked).await?
                 && alone?.is_some_and(|(tenure, unread)| !tenure.has_ended() && self.still_reaches(unread))
+                && !self.sender.strays.has(key)
             {
                 return Ok(Found::None);
             }

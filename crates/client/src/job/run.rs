@@ -214,7 +214,9 @@ impl Run {
             in_flight -= lines;
             window = if was_prompt { window + lines } else { window.saturating_sub(lines) }
                 .clamp(*WINDOW_LINES.start(), *WINDOW_LINES.end());
-            let must_wait = end.as_ref().is_err_and(|error| error.is_refusal(Cause::OutOfNames));
+            let must_wait = end.as_ref().is_err_and(|error| {
+                error.is_refusal(Cause::OutOfNames) || error.refusal_for_now() == Some(Cause::Paused)
+            });
             for (actor, progress) in lane.actors {
                 self.waiting.extend(must_wait.then_some(actor));
                 self.actors[actor] = progress;
@@ -252,7 +254,7 @@ impl Run {
 
     /// If the old parts of one actor cannot be read, they may hold any other's lines too.
     fn has_unread_parts(&self) -> bool {
-        self.actors.iter().any(|actor| matches!(actor.bar, Some(Bar::Closed { is_read: false, .. })))
+        self.actors.iter().any(Progress::has_unread_parts)
     }
 
     pub(super) fn unfinished_at_upgrade(&self) -> Option<Error> {
