@@ -10,7 +10,7 @@ PASSING = "insufficient_funds", "frozen", "paused"
 
 
 def is_claim(s: Parsed) -> bool:
-    return s.name[0].startswith(("claim ", "second claim ")) and all(
+    return s.name[0].startswith(("claim ", "second claim ", "final claim ")) and all(
         line == F.Line("pay", line.frm, line.frm, 0) for line in s.lines
     )
 
