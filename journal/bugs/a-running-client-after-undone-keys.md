@@ -14,6 +14,9 @@ which the Python client had refused.
 **Tests.** `replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_to_them`, `replaced_keys_take_a_checker_back_only_by_the_members_decision`, and
 Python's `test_a_running_client_follows_the_members_back_to_replaced_keys`.
 
-**What is left.** If two thirds of the members had replaced both their keys, nothing that the client trusts has signed. It then needs the recovery's checkpoint.
+**Both kinds of keys.** If most members had replaced their operator keys too, no approval that the validators showed was by a key that the client trusted. Such a loss needs [approvals by the later keys](replaced-operator-keys-approved-a-recovery.md) anyway, so validators now store and show those too.
+`a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals` failed before that.
+
+**What is left.** If no survivor knows of the later keys, only the old ones sign, and their thieves could show the same. The client then needs the recovery's checkpoint, as `known_bug_a_checker_stays_on_new_keys_that_the_members_have_lost_all_trace_of` shows.
 
 **Cost.** A decision is longer, and is stored and served with its approvals. A decision file of 0.5.0 cannot be read.

@@ -18,5 +18,7 @@ It may go on to the nearest end that they name, if it has not passed that, and a
 **The first commit after the only holder's hole** was not fetched, since nobody holds a certificate or a time of the place before it. The holder is now asked for that place last, and the commit proves it. The patch takes the time of its
 first block, which errs towards `Pruned`. A first try sent the place as a second reply, and a test of bounded replies refused that. Test: `the_first_commit_after_a_holders_hole_is_fetched`.
 
-**Left.** That works for gaps, and not for the asker's own damage.
-A holder with more than eight unreadable commits in a row at the start of the asker's *damage* is still excused there.
+At first that worked only for gaps. Nobody knows where damage ends, so any place that the holder named seemed to lie within it. A place from which the asker can read now counts as the end of the damage.
+`the_first_commit_after_a_holders_hole_is_mended_in_damage_too` failed before that.
+
+**Left.** A holder with more than eight unreadable commits in a row at the start of the asker's *damage* is still excused there.

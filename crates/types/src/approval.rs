@@ -7,7 +7,7 @@ use switchyard_crypto::{Context, Purpose};
 use crate::*;
 
 /// A member may approve a loss with its keys of several chains. No more of its approvals are checked than this.
-const KEYS_PER_MEMBER_MAX: usize = 4;
+pub const KEYS_PER_MEMBER_MAX: usize = 4;
 
 /// A kind of motion. Each has a purpose of its own, so an approval of one is none of another. An approval signs its
 /// generation, so it cannot be used again after a recovery has undone its motion.
@@ -56,20 +56,20 @@ impl Electorate {
         self.keys.get(member.index()).filter(|_| self.sets.iter().any(|set| set.contains(member)))
     }
 
-    /// How many of these members have approved `motion`. The other `approvals` may be by other keys, or false.
+    /// The members that have approved `motion`. The other `approvals` may be by other keys, or false.
     pub fn approvers(
         &self,
         motion: &impl Approvable,
         generation: Generation,
         approvals: &[(ValidatorId, Signature)],
-    ) -> usize {
+    ) -> ValidatorSet {
         let approves = |member: &ValidatorId| {
             let mut own =
                 approvals.iter().filter(|(approver, _)| approver == member).take(KEYS_PER_MEMBER_MAX);
             self.key_of(*member)
                 .is_some_and(|key| own.any(|(_, its)| motion.is_approved_by(generation, key, its)))
         };
-        (0..self.keys.len() as u16).map(ValidatorId).filter(approves).count()
+        (0..self.keys.len().min(limits::VALIDATORS_MAX) as u16).map(ValidatorId).filter(approves).collect()
     }
 
     /// How many of the `approvers` count, and how many it takes, in the set that is furthest from its quorum.
@@ -110,6 +110,31 @@ impl<M: Approvable> Approved<M> {
             needed,
         )?;
         if found < needed { Err(ProofError::TooFewSigners { found, needed }) } else { Ok(()) }
+    }
+
+    /// The same with all these `approvals`, as far as any checker would look at them. It no longer passes [`Self::check`] if
+    /// one of the `members` has approved with several keys.
+    pub fn with_approvals(&self, approvals: &[(ValidatorId, Signature)], members: &Electorate) -> Self
+    where
+        M: Clone,
+    {
+        let mut counts = vec![0; self.motion.electorate(members).keys.len()];
+        let is_heeded = |(member, _): &(ValidatorId, Signature)| {
+            counts.get_mut(member.index()).is_some_and(|count| {
+                *count += 1;
+                *count <= KEYS_PER_MEMBER_MAX
+            })
+        };
+        Self { motion: self.motion.clone(), approvals: approvals.iter().copied().filter(is_heeded).collect() }
+    }
+
+    /// Whether enough `members` are among the approvers, whatever other keys have approved too.
+    pub fn has_quorum_of(&self, generation: Generation, members: &Electorate) -> bool {
+        let electorate = self.motion.electorate(members);
+        let approvers =
+            Vec::from_iter(electorate.approvers(&self.motion, generation, &self.approvals).iter());
+        let (found, needed) = electorate.count(approvers.into_iter());
+        found >= needed
     }
 
     pub fn into_verified(

@@ -72,7 +72,7 @@ impl EpochChain {
     /// Whether more of the present members than can lie have approved `decision`, with their present operator keys.
     pub fn has_honest_approver(&self, decision: &Decision, approvals: &[(ValidatorId, Signature)]) -> bool {
         let approvers = self.electorate().approvers(decision, Generation::first(self.network()), approvals);
-        approvers > self.current().committee().liars_max()
+        approvers.len() > self.current().committee().liars_max()
     }
 
     /// Whether this checkpoint shows `theirs`, which has come to `height`, to be the work of retired keys. Only a recovery

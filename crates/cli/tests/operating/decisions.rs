@@ -166,6 +166,39 @@ fn a_late_validator_remembers_that_its_checkpoint_was_given_up() {
     await_voters(&doomed);
 }
 
+/// Neither the recovery's seals nor its quorum of approvals are by keys that the client still trusts.
+#[test]
+fn a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    (0..3).for_each(|member| rekey(&mut doomed, member));
+    let mut signers = ALL.map(|member| format!("--member {member}"));
+    for member in [1, 2] {
+        let key = doomed.run(&format!("keygen --out op{member}.key")).done()["public_key"].clone();
+        let (file, key) = (format!("{member}.json"), key.as_str().unwrap());
+        doomed.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
+        signers.iter().for_each(|signer| _ = doomed.run(&format!("operator approve {file} {signer}")).done());
+        doomed.run(&format!("operator submit {file} --member 0")).done();
+        crate::losses::await_noted(&doomed, &ALL, |handoffs, _| {
+            handoffs.iter().filter(|its| its.begins_era()).count() == 3 + member
+        });
+        signers[member] = format!("--key op{member}.key");
+    }
+    let client = doomed.client(&runtime);
+    let balance = || runtime.block_on(client.account(AccountId(1), None)).map(|read| read.1.balance);
+    doomed.pay(500);
+    assert_eq!(balance().unwrap(), 1501);
+
+    doomed.net.processes.kill_all();
+    (0..3).for_each(|member| swap_keys(&doomed, member));
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    doomed.run("recover propose decision.json --accept-loss").done();
+    approve(&doomed.net.folder, "recover approve decision.json");
+    doomed.run("recover approve decision.json --accept-risk --key op2.key").done();
+    doomed.run("recover submit decision.json").done();
+    assert_eq!(balance().unwrap(), 1001);
+}
+
 #[test]
 fn an_undone_newcomer_approves_a_second_loss() {
     let mut doomed = Doomed::start();

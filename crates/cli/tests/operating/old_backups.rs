@@ -24,7 +24,11 @@ fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16, flags: &s
         std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(backup, data)).unwrap();
         start(net, validator);
     }
-    let folder = &net.folder;
+    accept_loss(&net.folder, members, flags);
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+}
+
+fn accept_loss(folder: &Folder, members: u16, flags: &str) {
     folder.await_status(|status| {
         ALL.iter().all(|its| status["validators"][usize::from(*its)]["answered"] == true)
             && folder.run(&format!("recover propose decision.json --accept-loss {flags}")).exit == 0
@@ -33,7 +37,6 @@ fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16, flags: &s
         folder.run(&format!("recover approve decision.json --member {member} --accept-risk")).done();
     }
     folder.run("recover submit decision.json").done();
-    folder.run("transfer --from 0 --to 1 --amount 1").done();
 }
 
 #[test]
@@ -79,4 +82,20 @@ fn validators_start_again_after_it_has_kept_a_post() {
     net.processes.kill_all();
     net.start_all();
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+}
+
+/// The loss goes back to a genesis of version 2. That has no names, whose import would make blocks.
+#[test]
+fn clients_see_a_kept_post_although_nobody_pays() {
+    let net = &mut Net::in_version(FormatVersion::V2, 4, 100);
+    let address = switchyard_client::Network::load(&net.folder.path("")).unwrap().validators[0].peer.clone();
+    net.folder.run(&format!("member post --address {address} --member 0")).done();
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    net.processes.kill_all();
+    ALL.iter()
+        .for_each(|its| std::fs::remove_dir_all(net.folder.path(format!("validator-{its}/data"))).unwrap());
+    net.processes.start_all().unwrap();
+    accept_loss(&net.folder, 4, "--activate");
+    net.folder
+        .await_status(|_| net.folder.run("member list").json["members"][0]["contact"]["peer"] == address);
 }

@@ -205,6 +205,50 @@ async fn a_follower_goes_back_below_the_sealed_blocks_on_which_a_recovery_builds
     assert!(matches!(end, Err(Error::GivenUp { kept_height: Height(2), .. })), "{end:?}");
 }
 
+/// How far back a follower is sent that has stored `last` as block 4, if the chain's block 4 is a recovery's.
+async fn kept_height(net: &Fakes, last: &str) -> Height {
+    match net.client.resume(Height(5), last.parse::<switchyard_client::Bookmark>().unwrap()).next().await {
+        Err(Error::GivenUp { kept_height, .. }) => kept_height,
+        end => panic!("{end:?}"),
+    }
+}
+
+fn four_blocks() -> Fakes {
+    let net = three_blocks(&[]);
+    let payment = net.payment(9, None);
+    net.chain.lock().order(payment).unwrap();
+    net
+}
+
+/// A known issue. The recovery builds on the very block 3 that the follower has read, but no certificate of that is left.
+#[tokio::test]
+#[should_panic(expected = "it goes back further than it must")]
+async fn known_bug_a_follower_goes_back_below_a_sealed_block_that_stands() {
+    let net = four_blocks();
+    let last = net.chain.lock().blocks[3].1.header.hash();
+    {
+        let chain = &mut *net.chain.lock();
+        chain.go_back_to(Height(3));
+        let Handoff { header, certificate } = chain.recovery.clone().unwrap();
+        chain.blocks[2].0 = Finality::new(vec![chain.blocks[2].1.header.clone(), header], certificate);
+    }
+    assert_eq!(kept_height(&net, &last.to_string()).await, Height(3), "it goes back further than it must");
+}
+
+/// A known issue. The follower has read a sealed rival of block 3, and the first recovery's block after it.
+#[tokio::test]
+#[should_panic(expected = "the rival's credits stay")]
+async fn known_bug_a_stored_bookmark_keeps_a_sealed_block_that_a_second_loss_has_undone() {
+    let net = four_blocks();
+    let certified = net.chain.lock().blocks.clone();
+    net.chain.lock().recover_from_a_sealed_rival();
+    let first = net.chain.lock().recovery.take().unwrap().header.hash();
+    let stored = format!("{first}{:016x}{:.16}", 4_u64.swap_bytes(), first.to_string());
+    net.chain.lock().blocks = certified;
+    net.chain.lock().go_back_to(Height(3));
+    assert_ne!(kept_height(&net, &stored).await, Height(3), "the rival's credits stay");
+}
+
 #[tokio::test]
 async fn a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses() {
     let mut conducts = [Down; VALIDATORS];

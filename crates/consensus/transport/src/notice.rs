@@ -115,7 +115,10 @@ impl Notices {
         }
         // The peer is not known to hold more than it has shown.
         let epochs = if has_parted { epochs } else { epochs.before(reached) };
-        let decision = greeting.read(bytes_max + switchyard_types::limits::SALVAGE_BYTES_MAX).await?;
+        // A decision is no longer than a handoff but for its salvage, and for each member's approvals with further keys.
+        let bytes_max =
+            bytes_max * switchyard_types::KEYS_PER_MEMBER_MAX + switchyard_types::limits::SALVAGE_BYTES_MAX;
+        let decision = greeting.read(bytes_max).await?;
         check_key(&epochs, from, greeting.peer_key()).map_err(LinkError::Refused)?;
         let handoffs = epochs.handoffs().clone();
         if greeting.may_learn && epochs.newest_recovery().is_some() {

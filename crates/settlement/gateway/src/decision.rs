@@ -21,6 +21,7 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
                 .map_err(malformed)?,
         );
     }
+    // It keeps a decision that it finds approved.
     let verify = |handoffs: &Handoffs| {
         let electorate = handoffs.electorate(&context.sources.genesis);
         let verified = approved.clone().into_verified(Generation::first(&context.network), &electorate);
@@ -29,7 +30,11 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
                 Err("its approvers' operator keys have been replaced, and too few later keys approve it"
                     .into())
             }
-            decision => Ok::<_, String>(decision),
+            decision => {
+                // A checker that knows only the later keys needs their approvals to go back.
+                context.sources.memory.note_decision(approved.with_approvals(&approvals, &electorate));
+                Ok::<_, String>(decision)
+            }
         }
     };
     // A decision whose base has changed the members goes on to end the next epoch too, on the approvals that it had before.
@@ -46,17 +51,11 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
         _ => Err(error),
     });
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
-    let taken = decision.map(|decision| {
-        context.sources.memory.note_decision(approved.clone());
-        (context.sources.engine)(Input::Decision(decision.into()));
-    });
+    let taken = decision.map(|decision| (context.sources.engine)(Input::Decision(decision.into())));
     let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
     if let Some(&(_, start)) = own {
         let shown =
             shown_before(context, *epoch, &request.handoffs)?.filter(|its| verify(its.handoffs()).is_ok());
-        if shown.is_some() {
-            context.sources.memory.note_decision(approved.clone());
-        }
         let is_approved = taken.is_ok() || shown.is_some();
         let kept = shown.filter(|_| approved.motion.accepts_loss && handoffs.epoch() < *epoch).map(Box::new);
         (context.sources.engine)(Input::Summoned { start, is_approved, kept });

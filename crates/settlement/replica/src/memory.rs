@@ -163,13 +163,12 @@ impl Memory {
 
     /// Keeps a decision that anybody may have sent, if the members approved it for the newest recovery of these `epochs`.
     pub fn note_decision_of(&self, epochs: &EpochChain, approved: &Approved<Decision>) -> bool {
-        let is_its = epochs.handoffs().recoveries().next_back().is_some_and(|recovery| {
-            let then = epochs.before(recovery.header.epoch);
-            approved.motion.round() == recovery.certificate.statement.slot.round
-                && approved.check(Generation::first(then.network()), &then.electorate()).is_ok()
-        });
+        let Some(recovery) = epochs.handoffs().recoveries().next_back() else { return false };
+        let members = epochs.before(recovery.header.epoch).electorate();
+        let is_its = approved.motion.round() == recovery.certificate.statement.slot.round
+            && approved.has_quorum_of(Generation::first(epochs.network()), &members);
         if is_its {
-            self.note_decision(approved.clone());
+            self.note_decision(approved.with_approvals(&approved.approvals, &members));
         }
         is_its
     }

@@ -59,3 +59,35 @@ impl Orders {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue. The file is written whole, and a decision must fit one proposal.
+    #[test]
+    #[should_panic(expected = "the oldest freeze is forgotten")]
+    fn known_bug_a_validator_remembers_only_so_many_freezes() {
+        let genesis =
+            TestNetwork::new(1, 1, 0).genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
+        let (mut orders, network) = (Orders::default(), genesis.id());
+        for position in 0..1025 {
+            let order = MemberOrder::FreezeAccount { account: AccountId(position), frozen: true };
+            let content = Content {
+                id: SubmissionId::new(Timestamp(0), &[0; 10]),
+                terms: Terms::of(Generation::first(&network)),
+                name: None,
+                action: Action::Member { member: ValidatorId(0), order },
+            };
+            let submission = Submission { key: PublicKey([7; 32]), signature: Signature([0; 64]), content };
+            let entry = Entry { submission, index: 0, outcomes: vec![Outcome::Settled] };
+            let certificate = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+            let proof = OrderProof {
+                finality: Finality::new(vec![genesis.header()], certificate),
+                inclusion: Inclusion { height: Height(0), position, entry, path: Vec::new() },
+            };
+            orders.note(OrderEvidence::Order(proof.into()), &network, &Handoffs::default());
+            assert_eq!(orders.all().count(), position as usize + 1, "the oldest freeze is forgotten");
+        }
+    }
+}

@@ -147,6 +147,20 @@ fn known_bug_an_unused_decision_vouches_for_the_keys_that_it_would_have_brought_
     assert!(!gives_way(&went_on, &founded().recovered(&unused), &unused), "the old keys undo later payments");
 }
 
+/// A known issue. No survivor knew of the later keys, so only the founding ones have sealed and approved. Their thieves could
+/// show the same.
+#[test]
+#[should_panic(expected = "it needs the new checkpoint")]
+fn known_bug_a_checker_stays_on_new_keys_that_the_members_have_lost_all_trace_of() {
+    let rekeyed = founded().with_new_keys(0..3).changed(|next| {
+        members(0..3)
+            .into_iter()
+            .for_each(|its| next.operators[its.index()] = second_key(TestKey::Operator(its)).public_key());
+    });
+    let decision = loss_of_keys(&founded(), 0);
+    assert!(gives_way(&rekeyed, &founded().recovered(&decision), &decision), "it needs the new checkpoint");
+}
+
 /// A known issue. Founders 0 to 2 have gone back to before the admission, and 2 lies. Founder 3 was away, and newcomer 4 runs on.
 #[test]
 #[should_panic(expected = "the given-up chain passes for fresh")]

@@ -40,11 +40,12 @@ pub const FAULTS: [Fault; 11] = [
     GoBackToBackups,
 ];
 
-/// A key of the careless member, which holds unless its order's block is given up.
-#[derive(Default)]
-pub struct NewKeys {
-    operator_file: Option<String>,
-    has_validator_key: bool,
+/// A key of the careless member, which holds unless a loss on version 3 gives its order's block up.
+pub struct NewKey {
+    height: u64,
+    file: String,
+    /// The bytes of the validator's key file that it has replaced. None for an operator key.
+    replaced: Option<Vec<u8>>,
 }
 
 impl Run {
@@ -98,13 +99,14 @@ impl Run {
         }
     }
 
-    /// Returns once the epoch that the motion begins is there.
-    fn carry(&mut self, command: &str, options: &str) {
+    /// Returns the height of the motion, once the epoch that it begins is there.
+    fn carry(&mut self, command: &str, options: &str) -> u64 {
         let (file, epoch) = (self.new_file("motion"), number(&self.await_voters()["epoch"]));
         self.done(&format!("{command} propose {file} {options}"));
         self.approve(command, &file);
-        self.done(&format!("{command} submit {file} --member {}", (self.careless.0 + 1) % 4));
+        let carried = self.done(&format!("{command} submit {file} --member {}", (self.careless.0 + 1) % 4));
         self.await_views(|views| views.iter().all(|view| number(&view["epoch"]) > epoch));
+        number(&carried["height"])
     }
 
     fn switch(&mut self) {
@@ -124,21 +126,22 @@ impl Run {
 
     fn replace_operator_key(&mut self) {
         let (file, public_key) = self.generate_key();
-        self.carry("operator", &format!("--member {} --public-key {public_key}", self.careless));
-        self.new_keys.operator_file = Some(file);
+        let height = self.carry("operator", &format!("--member {} --public-key {public_key}", self.careless));
+        self.new_keys.push(NewKey { height, file, replaced: None });
     }
 
     fn replace_validator_key(&mut self) {
         let (member, (file, _)) = (self.careless, self.generate_key());
-        let operator = self.new_keys.operator_file.as_ref();
-        let signer = operator.map_or(format!("--member {member}"), |file| format!("--key {file}"));
+        let operator = self.new_keys.iter().rfind(|key| key.replaced.is_none());
+        let signer = operator.map_or(format!("--member {member}"), |key| format!("--key {}", key.file));
         let epoch = number(&self.await_voters()["epoch"]);
-        self.done(&format!("validator rekey {signer} --new-key {file} --name {file}"));
+        let order = self.done(&format!("validator rekey {signer} --new-key {file} --name {file}"));
         self.await_views(|views| views.iter().filter(|view| number(&view["epoch"]) > epoch).count() >= 3);
         self.calendar.net.processes.kill(member);
         let key = self.home(member).join("validator.key");
+        let replaced = Some(fs::read(&key).unwrap());
         fs::copy(self.calendar.net.folder.path(&file), key).unwrap();
-        self.new_keys.has_validator_key = true;
+        self.new_keys.push(NewKey { height: number(&order["height"]), file, replaced });
         self.start(&[member]);
         self.await_voters();
     }
@@ -197,7 +200,7 @@ impl Run {
     /// Three restore their backups and recover. The fourth comes back later, with the chain that they gave up.
     fn go_back_to_backups(&mut self, away: ValidatorId) {
         // Its key may be one that the backups do not know.
-        let away = if self.new_keys.has_validator_key { self.careless } else { away };
+        let away = if self.new_keys.iter().any(|key| key.replaced.is_some()) { self.careless } else { away };
         let job = self.random_job();
         self.finish(job);
         self.end_backups();
@@ -210,7 +213,14 @@ impl Run {
         undone.retain(|&job| self.model.jobs[job].is_transfer());
         self.check_saved_receipts(&checkpoint);
 
-        // The loss keeps its new keys, if it has any.
+        // It must halt even if its key was given up, so that no peer links with it. Only version 4 keeps new keys.
+        let keeps_keys =
+            switchyard_client::Network::load(&self.calendar.net.folder.path("")).unwrap().genesis.version
+                >= 4;
+        let mut kept_key = None;
+        while let Some(key) = self.new_keys.pop_if(|key| !keeps_keys && key.height > kept_height) {
+            kept_key = key.replaced.or(kept_key);
+        }
         self.start(&[away]);
         let halt = eventually(|| {
             self.look_up(undone[undone.len() - 1], Some(away));
@@ -223,6 +233,9 @@ impl Run {
                 .ok_or("a validator goes on with blocks that were given up".into())
         });
         assert_eq!((halt.validator, halt.status.code()), (away, Some(2)), "{halt}");
+        if let Some(bytes) = kept_key {
+            fs::write(self.home(away).join("validator.key"), bytes).unwrap();
+        }
         self.wipe(away);
         self.discard_backup(away);
         self.start(&[away]);

@@ -18,7 +18,7 @@ use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 
 use self::disks::Backup;
-use self::faults::{FAULTS, Fault, NewKeys};
+use self::faults::{FAULTS, Fault, NewKey};
 use self::feed::Feed;
 use self::model::Model;
 use crate::calendar::Calendar;
@@ -36,7 +36,7 @@ struct Run {
     accounts: u32,
     /// The one member whose keys are replaced, so that the other three can always approve a motion.
     careless: ValidatorId,
-    new_keys: NewKeys,
+    new_keys: Vec<NewKey>,
     /// How many files have been given a name of their own.
     files: u32,
 }

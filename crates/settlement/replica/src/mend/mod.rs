@@ -338,8 +338,9 @@ impl Mender {
         }
         let Some(seek) = self.seek.take() else { return Ok(()) };
         let place = end.and_then(|end| seek.check(&self.epochs, end));
-        // The commit that it has named may still begin within the gap.
-        if place.is_none() && end.is_some() && seek.is_gap && !seek.is_for_edge {
+        let place = place.filter(|its| seek.is_gap || self.history.lies_in_damage(its.point));
+        // The commit that it has named may still begin within the hole.
+        if place.is_none() && end.is_some() && !seek.is_for_edge {
             self.seek = Some(Seek { is_for_edge: true, asked: None, ..seek });
             return Ok(());
         }

@@ -407,6 +407,25 @@ fn the_first_commit_after_a_holders_hole_is_fetched() {
     }
 }
 
+/// The asker has lost the holder's segment, and also the next three.
+#[test]
+fn the_first_commit_after_a_holders_hole_is_mended_in_damage_too() {
+    let sound = Machine::at_tip(&CHAIN, SETTINGS).0;
+    for lost in sound.files(".log")[1..20].windows(4) {
+        let (holder, asker) = (sound.backup(), sound.backup());
+        holder.data.remove(&lost[0]).unwrap();
+        lost.iter().for_each(|segment| asker.data.remove(segment).unwrap());
+        let holder = holder.start().unwrap().replica.reader;
+        let is_lost = |height: &Height| holder.history().commit(*height).is_err();
+        let first = (1..CHAIN.tip.header.height.0).map(Height).rfind(is_lost).unwrap().next();
+        let mut process = asker.start().unwrap();
+        assert!(process.history().commit(first).is_err());
+        process.ask(&[&holder], 120).unwrap();
+        process.history().commit(after_first_commit(&holder, first)).unwrap();
+        assert!(process.history().commit(first).is_ok(), "the holder's first commit is not mended");
+    }
+}
+
 #[test]
 fn a_search_by_time_never_passes_over_the_hole_before_such_a_commit() {
     let (holder, new) = (Machine::at_tip(&CHAIN, SETTINGS).0, new_disk(SETTINGS));
