@@ -31,7 +31,7 @@ About 100 of them ran once, on a build from before the rules of version 4. Two l
 
 - Rival files with a payer that is out of names [both paid nothing](../bugs/one-payer-out-of-names-held-up-a-file.md).
 - One expects `credits` to outlast a recovery. A feed now fails once a stall outlasts its timeout, and the script passes with `--timeout 120`.
-- One that races two rival files was ended after 15 minutes on the crowded machine. It has not been run on a quiet one.
+- One that races two rival files was ended after 15 minutes on the crowded machine. Nothing hung: it pays a file of 300,000 payers twelve times, and each race took 70 to 95 s in a later run at a load average of about 150. One rival paid in each of the ten that fitted. On that machine a file of 100,000 payers took 18.9 s, against 17.0 s with release 0.7.0. The script has not been run on a quiet machine.
 
 ## Two tests that failed once
 

@@ -1,5 +1,5 @@
 //! Signs the lines that are waiting, stores the signed bytes, and only then sends them. The lines that arrive during one
-//! sync share the next, and those of one key share a submission.
+//! sync share the next, and those of one key and [mark](super::mark) share a submission.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -19,6 +19,8 @@ use tokio::time::sleep;
 
 use super::claims::Claim;
 use super::keys::KeyNumber;
+use super::mark::Mark;
+use super::strays::Strays;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
 use crate::database::{self, decode};
@@ -40,6 +42,7 @@ pub struct Sender {
     client: Client,
     /// What the last run stored, and did not see to its end.
     unfinished: Mutex<Vec<Submission>>,
+    pub(super) strays: Strays,
 }
 
 /// A line whose key has been claimed, and has been found unused during `tenure`.
@@ -48,6 +51,7 @@ struct Order {
     tenure: Arc<Tenure>,
     key: KeyNumber,
     line: Line,
+    mark: Option<Mark>,
     claims: Vec<Claim>,
     /// The submission that has the line, once it is signed.
     signed: Arc<OnceLock<SubmissionId>>,
@@ -60,7 +64,7 @@ pub struct Included {
 }
 
 /// A stored row, which the next commit deletes once all its submissions have ended.
-struct Stored(i64, mpsc::Sender<i64>);
+pub struct Stored(i64, mpsc::Sender<i64>);
 
 impl Drop for Stored {
     fn drop(&mut self) {
@@ -73,14 +77,15 @@ impl Sender {
         let path = data.join("signed.db");
         let mut database = database::open(&path, SETTINGS, TABLES)?;
         let (runtime, (finish, finished)) = (Handle::current(), mpsc::channel());
-        let mut unfinished = Vec::new();
+        let (mut unfinished, strays) = (Vec::new(), Strays::default());
         for (number, submissions) in database.write(read_all).map_err(database::damaged(&path))? {
+            let stored = Arc::new(Stored(number, finish.clone()));
+            submissions.iter().for_each(|submission| strays.add(submission.clone(), Some(stored.clone())));
             unfinished.extend(submissions);
-            finish.send(number).ok();
         }
-        let mut lines_max = HashMap::default();
+        let (mut lines_max, mut marked) = (HashMap::default(), rand::random());
         let queue = database::group_commit("signer", move |orders| {
-            let (submissions, groups) = sign_all(orders, &mut lines_max);
+            let (submissions, groups) = sign_all(orders, &mut lines_max, &mut marked);
             match database.write(|transaction| store(transaction, &submissions, finished.try_iter())) {
                 Ok(number) => {
                     let stored = Arc::new(Stored(number, finish.clone()));
@@ -89,13 +94,16 @@ impl Sender {
                     }
                 }
                 Err(error) => {
-                    // The bytes may be on the disk all the same, and the next run would send them. New fences prevent that.
-                    groups.iter().for_each(|orders| orders[0].tenure.end(Ending::Interrupted));
+                    // The bytes may be on the disk all the same, and the next run would send them.
+                    for (submission, orders) in submissions.into_iter().zip(&groups) {
+                        orders[0].tenure.end(Ending::Interrupted);
+                        orders[0].adapter.sender.strays.add(submission, None);
+                    }
                     fail(groups.into_iter().flatten(), &error.into());
                 }
             }
         });
-        Ok(Self { queue, client, unfinished: unfinished.into() })
+        Ok(Self { queue, client, unfinished: unfinished.into(), strays })
     }
 
     /// Sends the last run's bytes once more before new fences shut them out, so that a quick restart drops no payment.
@@ -115,12 +123,14 @@ impl Adapter {
         tenure: Arc<Tenure>,
         key: KeyNumber,
         line: Line,
+        mark: Option<Mark>,
         claims: Vec<Claim>,
         signings: &mut Vec<SubmissionId>,
     ) -> Result<Option<Included>> {
         let (reply, answer) = oneshot::channel();
         let signed = Arc::new(OnceLock::new());
-        let order = Order { adapter: self.clone(), tenure, key, line, claims, signed: signed.clone(), reply };
+        let order =
+            Order { adapter: self.clone(), tenure, key, line, mark, claims, signed: signed.clone(), reply };
         self.sender.queue.send(order).expect("the signer runs as long as the adapter");
         let answer = answer.await;
         signings.extend(signed.get());
@@ -129,19 +139,23 @@ impl Adapter {
 }
 
 /// A device may sign only a few kilobytes at once. `lines_max` has what each key's has signed after it refused more.
+/// `marked` counts the marked ids.
 fn sign_all(
     mut orders: Vec<Order>,
     lines_max: &mut HashMap<KeyNumber, usize>,
+    marked: &mut u32,
 ) -> (Vec<Submission>, Vec<Vec<Order>>) {
     orders.retain(|order| !order.tenure.has_ended());
-    // The sort is stable, so an account's lines keep the order of their requests.
-    orders.sort_by_key(|order| order.key);
+    // The sort is stable, so an account's lines with one mark keep the order of their requests.
+    orders.sort_by_key(|order| (order.key, order.mark));
     let (mut orders, mut signed) = (VecDeque::from(orders), (Vec::new(), Vec::new()));
-    while let Some((key, tenure)) = orders.front().map(|first| (first.key, first.tenure.clone())) {
-        let fits = |next: &&Order| next.key == key && Arc::ptr_eq(&next.tenure, &tenure);
+    while let Some((key, mark, tenure)) =
+        orders.front().map(|first| (first.key, first.mark, first.tenure.clone()))
+    {
+        let fits = |next: &&Order| (next.key, next.mark) == (key, mark) && Arc::ptr_eq(&next.tenure, &tenure);
         let most = lines_max.get(&key).copied().unwrap_or(SUBMISSION_LINES_MAX);
         let wanted = orders.iter().take(most).take_while(fits).count();
-        let (count, signing) = sign_most(wanted, |count| sign(&orders.make_contiguous()[..count]));
+        let (count, signing) = sign_most(wanted, |count| sign(&orders.make_contiguous()[..count], marked));
         lines_max.extend((count < wanted && signing.is_ok()).then_some((key, count)));
         let group = Vec::from_iter(orders.drain(..count));
         match signing {
@@ -176,11 +190,14 @@ fn sign_most<T>(
     }
 }
 
-fn sign(group: &[Order]) -> Result<Submission, Error> {
-    let Order { adapter, tenure, key, .. } = &group[0];
+fn sign(group: &[Order], marked: &mut u32) -> Result<Submission, Error> {
+    let Order { adapter, tenure, key, mark, .. } = &group[0];
     let terms = tenure.terms(*key).expect("a payment's tenure has the fence of its key");
     let action = Action::Lines(group.iter().map(|order| order.line.clone()).collect());
-    adapter.client.try_sign(terms, &*adapter.keys.get(*key).signer, None, action)
+    let (client, signer) = (&adapter.client, &*adapter.keys.get(*key).signer);
+    let Some(mark) = mark else { return client.try_sign(terms, signer, None, action) };
+    *marked = marked.wrapping_add(1);
+    client.try_sign_as(mark.id(client.id_time(), *marked), terms, signer, None, action)
 }
 
 fn fail(orders: impl IntoIterator<Item = Order>, problem: &Problem) {
@@ -205,8 +222,8 @@ fn store(
     transaction.prepare_cached("INSERT INTO signed VALUES (NULL, ?)")?.insert([encode(&signed)])
 }
 
-/// Once the tenure has ended, the claims can go: the next one begins only when the index shows what became of these lines.
-async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<Stored>) {
+/// Once the tenure has ended, the claims can go: the submission is then a [stray](super::strays).
+async fn see_through(submission: Submission, mut orders: Vec<Order>, stored: Arc<Stored>) {
     let (adapter, tenure, key) = (orders[0].adapter.clone(), orders[0].tenure.clone(), orders[0].key);
     let has_receipt = AtomicBool::new(false);
     let settle = async {
@@ -219,7 +236,7 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
                 {
                     submission.content.lines().for_each(|line| adapter.accounts.forget_key(line.actor()));
                     adapter.lasts(&tenure, Some(key)).await.ok();
-                    // Only an expiry shows that no block can ever hold these bytes. After any other refusal, new fences see to that.
+                    // Only an expiry shows that no block can ever hold these bytes. After any other refusal, it takes a new tenure.
                     if !error.is_refusal(Cause::Expired) {
                         tenure.end(Ending::Interrupted);
                     }
@@ -229,7 +246,7 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
             }
         };
         let (mut claims, mut rejections) = (Vec::with_capacity(orders.len()), Vec::new());
-        for (order, movement) in orders.into_iter().zip(Movement::all_in(receipt.entry(), receipt.header())) {
+        for (order, movement) in orders.drain(..).zip(Movement::all_in(receipt.entry(), receipt.header())) {
             let included = Included { booked: movement.into(), receipt: receipt.clone() };
             match included.booked.outcome.is_success() {
                 true => drop(order.reply.send(Ok(included))),
@@ -259,6 +276,9 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
         () = settle => {}
         () = give_up => {}
         _ = tenure.ended() => {}
+    }
+    if !orders.is_empty() && tenure.has_ended() {
+        adapter.sender.strays.add(submission, Some(stored));
     }
 }
 

@@ -70,6 +70,14 @@ async fn one_sound_source_is_enough_whatever_an_observer_does() {
 }
 
 #[tokio::test]
+async fn one_validator_that_holds_a_block_is_enough_beside_a_frozen_observer() {
+    let net = three_blocks(&[Lacks(2); VALIDATORS - 1]);
+    // A read that waited for the observer would outlast the test.
+    let client = observed(&net, &[Frozen], true).with_timeout(Duration::from_secs(3600));
+    tokio::time::timeout(Duration::from_secs(120), client.block(Height(2))).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_block_is_called_pruned_only_once_every_observer_has_said_so() {
     let net = three_blocks(&[Lacks(2); VALIDATORS]);
     let read = async |second| observed(&net, &[Lacks(2), second], true).block(Height(2)).await;
@@ -112,6 +120,18 @@ async fn a_read_of_a_pruned_block_waits_for_a_slow_observer_but_not_for_a_silent
         let end = tokio::time::timeout(Duration::from_secs(15), frozen.block(Height(2))).await;
         assert!(matches!(end.expect("it waits for the silent one"), Err(Error::MaybePruned { .. })));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_of_a_pruned_block_does_not_wait_for_a_silent_validator() {
+    tick_while_idle();
+    let mut habits = [Lacks(2); VALIDATORS];
+    habits[0] = Frozen;
+    let net = three_blocks(&habits);
+    let client = observed(&net, &[Lacks(2)], true).with_timeout(Duration::from_secs(600));
+    let end =
+        tokio::time::timeout(Duration::from_secs(15), client.without_the_silent().block(Height(2))).await;
+    assert!(matches!(end.expect("it waits for the silent one"), Err(Error::MaybePruned { .. })));
 }
 
 #[tokio::test]

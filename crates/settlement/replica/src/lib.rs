@@ -43,14 +43,16 @@ pub use founding::FoundingFile;
 pub use import::OldNameList;
 pub use memory::Memory;
 pub use names::CertifiedNames;
-pub use open::{Replica, ReplicaError, make_room, make_room_behind_archive, open, rewind_to_block};
+pub use open::{
+    Replica, ReplicaError, age_on_full_disk, make_room, make_room_behind_archive, open, rewind_to_block,
+};
 pub use portable::{Export, NamePage, NameShelf, Offer, SnapshotPart, SnapshotSource, check_pieces};
 pub use reader::Reader;
 pub use serve::Served;
 pub use settings::Settings;
 pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_store::{
-    Base, Disks, History, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, is_medium_error,
-    set_up,
+    Base, Disks, History, MARK_FILE, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError,
+    is_medium_error, set_up,
 };
 pub use writer::Writer;

@@ -407,25 +407,6 @@ fn the_first_commit_after_a_holders_hole_is_fetched() {
     }
 }
 
-/// The asker has lost the holder's segment, and also the next three.
-#[test]
-fn the_first_commit_after_a_holders_hole_is_mended_in_damage_too() {
-    let sound = Machine::at_tip(&CHAIN, SETTINGS).0;
-    for lost in sound.files(".log")[1..20].windows(4) {
-        let (holder, asker) = (sound.backup(), sound.backup());
-        holder.data.remove(&lost[0]).unwrap();
-        lost.iter().for_each(|segment| asker.data.remove(segment).unwrap());
-        let holder = holder.start().unwrap().replica.reader;
-        let is_lost = |height: &Height| holder.history().commit(*height).is_err();
-        let first = (1..CHAIN.tip.header.height.0).map(Height).rfind(is_lost).unwrap().next();
-        let mut process = asker.start().unwrap();
-        assert!(process.history().commit(first).is_err());
-        process.ask(&[&holder], 120).unwrap();
-        process.history().commit(after_first_commit(&holder, first)).unwrap();
-        assert!(process.history().commit(first).is_ok(), "the holder's first commit is not mended");
-    }
-}
-
 #[test]
 fn a_search_by_time_never_passes_over_the_hole_before_such_a_commit() {
     let (holder, new) = (Machine::at_tip(&CHAIN, SETTINGS).0, new_disk(SETTINGS));
@@ -435,5 +416,28 @@ fn a_search_by_time_never_passes_over_the_hole_before_such_a_commit() {
     for time in blocks.iter().flat_map(|block| [block.header.time, block.header.time.next()]) {
         let first = blocks.iter().find(|block| block.header.time >= time).map(|block| block.header.height);
         assert!(process.history().height_at(time).ok().is_none_or(|found| Some(found) == first));
+    }
+}
+
+#[test]
+fn the_first_commit_after_a_holders_hole_mends_damage_that_began_in_the_same_place() {
+    let sound = Machine::at_tip(&CHAIN, SETTINGS).0;
+    for segments in sound.files(".log")[1..20].windows(3) {
+        let [holder, own] = [1, 3].map(|lost| {
+            let machine = sound.backup();
+            segments[..lost].iter().for_each(|segment| machine.data.remove(segment).unwrap());
+            machine
+        });
+        let (holder, mut process) = (holder.start().unwrap().replica.reader, own.start().unwrap());
+        let lost = |history: &History| {
+            Vec::from_iter((1..CHAIN.tip.header.height.0).filter(|its| history.commit(Height(*its)).is_err()))
+        };
+        assert_ne!(lost(process.history()), lost(holder.history()));
+        process.ask(&[&holder], 120).unwrap();
+        assert_eq!(
+            lost(process.history()),
+            lost(holder.history()),
+            "damage is left that the holder could mend"
+        );
     }
 }
