@@ -12,3 +12,8 @@
 
 **Cost.** A slow line may take more attempts to earn its time. Each liar can still hold a download of the largest size for 200 s.
 `known_bug_a_dripping_liar_holds_a_download_that_an_honest_peer_would_serve_at_once` shows a small case, which takes 23 s where the honest peer alone needs under 5.
+
+**A later attempt.** A transfer was judged after 3 s in place of 20, with 6 s in place of 40 as its least allowance. The small case then passed. But `a_wiped_validator_on_a_slow_line_catches_up_by_one_download_while_its_peers_prune` failed, since an honest slow line looks just like the liar. It was not kept.
+
+No rule for giving up can remove the delay. A liar can serve a snapshot at full speed and withhold only its end, which costs one whole download. Taking only a snapshot that more peers offer than can lie does not help either, since validators take theirs in four groups, each smaller than that.
+A cure would fetch two snapshots at once, or use one's pieces for another. Neither was built.

@@ -37,3 +37,11 @@ The drills that gave up left two validators paused, which broke `durable` and `s
 
 With all three mends, `panel-pauses`, `raft-pauses` and `panel-busy` kept every promise. `panel-overload` broke `progress` with the seed 2149360677, on a crowded machine and without link-time optimisation.
 It did so in three further runs with the mends and in three without, so it is not shown to pass either way.
+
+## In the simulator
+
+Seven validators that lose 96% of their time in short pauses keep up with 3,000 transfers a second, although their leader is frozen every ten seconds. So long pauses do the harm there, and not the lack of time.
+If each machine pauses for 1.8 s of every 2, commits stop for 10 s at a time. At 3.6 s of every 4 they stop altogether, and the view changes every two or three seconds.
+`commits_go_on_although_each_machine_runs_for_only_a_tenth_of_every_four_seconds` is expected to fail.
+
+Letting a peer be silent for 4 s longer did not help. The likely cause is the cap on a leader's turn, on which the bound on liars' delays rests. Raising it was not tried.

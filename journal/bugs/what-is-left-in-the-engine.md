@@ -8,7 +8,7 @@ The first block's own time is a safe upper bound while the hole stays open. Once
 **A validator that announces a version and then stops, or lies.** Nobody can tell it from one that stops just after the activation. Either leaves too few upgraded validators only if the members chose a bare quorum as the threshold.
 `known_bug_a_validator_that_stops_just_after_its_announcement_counts_towards_an_activation` shows the stall.
 
-**A stranger in a vote of a later epoch.** An honest peer that has seen an admission first sends the same bytes, so the sender cannot be convicted at once. The message is dropped, or judged when its epoch begins.
+**A stranger in a vote of a later epoch.** An honest peer that has seen an admission first sends the same bytes, so the sender cannot be convicted at once. Any rule that convicted at once would convict that peer too, against promise O18. The message is dropped, or judged when its epoch begins.
 
 **Two prepared forks that fill a follower's room.** A validator holds 12 MiB on a proposer's word, and a full quorum has 17 of the 33 honest validators. So all prepared forks come to about 23 MiB, and with its own 12 they fit a follower's 48.
 A narrow panel's quorum has fewer honest members, and the engine's `budget.rs` counts another 12 MiB for it, which still fits.

@@ -24,5 +24,5 @@ A model that had made none of these changes compared each with its original, and
 
 The simulator let a new link come up between machines that lost all of each other's frames, and its handshake could tell them of a change of members. It no longer does, and every quick scenario still passes.
 
-`the_lead_seldom_moves_while_all_machines_are_noisy` was an expected failure, and began to pass before any of this work. It passes with each of twelve seeds, and with a genesis of version 3, so it is now an ordinary test.
+`the_lead_seldom_moves_while_all_machines_are_noisy` was an expected failure, and began to pass before any of this work. It passes with each of twelve seeds, and with a genesis of version 3, so it is now an ordinary test. It has since passed with 32 more seeds. What had changed the view in that one run was never traced.
 Which change made it pass was not traced.

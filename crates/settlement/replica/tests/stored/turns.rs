@@ -407,9 +407,7 @@ fn the_first_commit_after_a_holders_hole_is_fetched() {
     }
 }
 
-/// A known issue, which shows at only some places.
 #[test]
-#[should_panic(expected = "the holder's first commit is not mended")]
 fn the_first_commit_after_a_hole_that_the_asker_shares_with_its_holder_is_mended() {
     let sound = Machine::at_tip(&CHAIN, SETTINGS).0;
     let segments = sound.files(".log");
