@@ -10,8 +10,9 @@ the mark by which a mistaken plain `init` had claimed that the validator never v
 
 **Fix.** Plain `init` now takes the data folder first, and holds its lock until the settings are written. `init --replace` refuses a folder that has a mark.
 
-**An idea that was dropped.** Keeping any credentials that exist would have saved the key. But a set-up that was cut short and run again with another `--address` would then keep a certificate for the wrong host.
+**Wrong guess.** That the mark always tells a used folder. A second tester moved it with `mark_folder`, and `init --replace` took the key again. So `init` now also keeps credentials
+that are whole, by the rule that `member apply` already had. We had first dropped that idea, for the cost below.
 
 **Test.** `a_used_folder_whose_settings_have_moved_is_refused_and_keeps_its_keys`.
 
-**Cost.** `init --replace` no longer takes a folder that has been set up before. The manual always asked for a new one.
+**Cost.** `init --replace` no longer takes a folder that has been set up before. The manual always asked for a new one. A set-up that is cut short just before its last file, and run again with another `--address`, keeps a certificate for the first host until `keygen --api-tls` replaces it.

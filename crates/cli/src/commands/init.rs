@@ -186,19 +186,25 @@ pub fn own_tls_files() -> ApiTls {
 }
 
 /// The validator admits the member's first client, which trusts the validator. Others are added by appending
-/// their certificates to the lists.
+/// their certificates to the lists. Credentials that are whole stay, since a validator or an application may use them.
 pub fn write_credentials(home: &Path, owner: &str, host: &Host) -> Result<ApiTls, Failure> {
     let tls = own_tls_files();
+    if home.join(&tls.certificate).exists() && home.join(&tls.client_authority).exists() {
+        return add_readers_file(home).map(|()| tls);
+    }
     let files = ApiTls { certificate: home.join(&tls.certificate), key: home.join(&tls.key), ..tls.clone() };
     write_api_identity(home, &files, owner, &[host.bare_name()])?;
     let certificate = finish_client_identity(&home.join(CLIENT_FOLDER))?;
     copy(&certificate, &home.join(&tls.client_authority))?;
-    write_file(
-        &home.join(READERS_FILE),
-        "# Append the certificates of clients that may only read.\n",
-        Placement::Replace,
-    )?;
-    Ok(tls)
+    add_readers_file(home).map(|()| tls)
+}
+
+fn add_readers_file(home: &Path) -> Result<(), Failure> {
+    let path = home.join(READERS_FILE);
+    if !path.exists() {
+        write_file(&path, "# Append the certificates of clients that may only read.\n", Placement::New)?;
+    }
+    Ok(())
 }
 
 /// A set-up that was cut short may have made the key already, or the certificate too. Returns the certificate's path.

@@ -132,6 +132,9 @@ fn a_used_folder_whose_settings_have_moved_is_refused_and_keeps_its_keys() {
         assert!(files() == before, "`init {options}` has replaced a file");
         refusal.fails(exit, words);
     }
+    std::fs::rename(folder.path("used/mark"), folder.path("mark")).unwrap();
+    init("--replace 0").done();
+    assert!(files() == before, "a validator whose mark is elsewhere has lost a file");
 }
 
 fn edit_draft(folder: &Folder, honest: &str, change: impl FnOnce(&mut Value)) {

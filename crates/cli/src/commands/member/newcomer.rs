@@ -100,10 +100,7 @@ pub fn apply(ApplyArgs { file, name, address, dir, key, net }: ApplyArgs) -> Res
     if let Some(theirs) = &network.tls {
         copy(&theirs.ca, &own.ca)?;
         let api_certificate = dir.join(own_tls_files().certificate);
-        // An earlier application may be on its way round the members, and must stay true.
-        if !(api_certificate.exists() && dir.join(own_tls_files().client_authority).exists()) {
-            write_credentials(&dir, "validator", &address)?;
-        }
+        write_credentials(&dir, "validator", &address)?;
         contact.api_certificates = Some(vec![certificate_fingerprint(&api_certificate)?]);
         contact.client_certificates = Some(vec![certificate_fingerprint(&own.certificate)?]);
     }
