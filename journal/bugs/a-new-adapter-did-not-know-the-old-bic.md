@@ -11,7 +11,7 @@ The second fault was that a peer's unproved answer about a clearing id could giv
 The answers only add keys to look under. A line that is found there gives `PDNG`, unless its digest or its message proves more. They give no bank an account, and are not passed on.
 
 **Tests.** `a_transaction_id_pays_nothing_under_a_new_bic_at_a_new_adapter` was an expected failure. `a_bank_with_the_old_directory_tells_a_new_adapter_of_the_old_bic_while_the_payee_is_down` fails with the program from before the fix.
-`hearsay_gives_a_bank_no_account_and_is_not_passed_on` covers the second fault, which was not shown on real processes.
+`hearsay_gives_a_bank_no_account_and_is_not_passed_on` fails with the second fault put back. That was not shown on real processes.
 
 **Cost.** After each start, a bank's payments without a UETR wait for up to half a second for third banks, and five seconds for the payee. Each peer can add four keys to a bank's look-ups.
 

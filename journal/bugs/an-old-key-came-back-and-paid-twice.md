@@ -9,7 +9,7 @@
 **Fix.** A submission that outlasts its tenure or its process is kept as a stray, in memory and in `signed.db`. Nothing is paid, refused or denied under its keys until a fence, a recovery, the index or its time shows that it has ended.
 The adapter ends it at once where it can. An account can use an id only once, so the adapter signs an order with the same id under the new key. That order lapses and changes nothing.
 
-**Tests.** `a_key_that_comes_back_pays_no_request_twice` and `a_key_that_comes_back_pays_no_request_that_was_refused` fail with the program from before the fix.
+**Tests.** `a_key_that_comes_back_pays_no_request_twice`, `a_key_that_comes_back_pays_no_request_that_was_not_found` and `a_key_that_comes_back_pays_no_request_that_was_refused` fail with the program from before the fix.
 
 **Cost.** Without the account's new key, the requests that were under way get `unknown` for up to a minute, and only then 403.
 

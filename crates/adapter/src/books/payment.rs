@@ -8,6 +8,7 @@ use switchyard_types::*;
 
 use super::booked::Booked;
 use super::index::{Among, Index};
+use super::recall::KeyLife;
 use crate::config::HISTORY;
 use crate::problem::Result;
 use crate::tag::Tag;
@@ -83,6 +84,20 @@ impl Index {
     pub fn complete(&self, first: Booked) -> Result<Payment> {
         let end = first.placed_hold().map(|(hold, _)| self.end_of(hold)).transpose()?.flatten();
         Ok(Payment { first, end })
+    }
+
+    /// As [`Self::complete`], for a line that may be that of a rejection which a loss has undone. Its hold's end is then no longer
+    /// among the lines.
+    pub fn payment_of(&self, first: Booked) -> Result<Payment> {
+        let key = Tag::key_of(&first.line.detail);
+        let undone = key.map(|key| self.undone_rejections(key, KeyLife::WhileIndexed)).transpose()?;
+        match undone.into_iter().flatten().find(|its| its.first == first) {
+            // A second loss can bring the line back.
+            Some(remembered) if self.line_at(first.height, first.index)?.as_ref() != Some(&first) => {
+                Ok(remembered)
+            }
+            _ => self.complete(first),
+        }
     }
 
     /// How much of what `payer` has paid to `payee` under `tag` has not been returned. None if it has paid nothing.

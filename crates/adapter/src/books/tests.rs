@@ -48,12 +48,15 @@ impl Books {
             outcome,
             hold,
         };
-        let rows =
-            booked.line.as_ref().effects(outcome, |_| true).into_iter().map(|effect| booked.row(effect));
-        self.writer
-            .extend(&[FeedBlock { height, bookmark: Digest::ZERO.into(), rows: rows.collect() }])
-            .unwrap();
+        self.extend(&booked);
         booked
+    }
+
+    fn extend(&mut self, booked @ Booked { height, line, outcome, .. }: &Booked) {
+        let rows = line.as_ref().effects(*outcome, |_| true).into_iter().map(|effect| booked.row(effect));
+        self.writer
+            .extend(&[FeedBlock { height: *height, bookmark: Digest::ZERO.into(), rows: rows.collect() }])
+            .unwrap();
     }
 
     fn hold(&mut self, days_ago: u32, key: Tag) -> Booked {
@@ -226,6 +229,17 @@ fn a_rejection_that_a_loss_has_undone_lasts_as_long_as_its_key() {
     let traces = [KeyLife::ForGood, KeyLife::WhileIndexed]
         .map(|life| books.index.traces(KEY, life, |_| true, |_| true).unwrap());
     assert!(matches!(traces, [Traces::Plain(Found::One(_)), Traces::Plain(Found::None)]));
+}
+
+#[test]
+fn a_hold_that_a_second_loss_brings_back_is_no_longer_rejected() {
+    let mut books = Books::new();
+    let placed = books.hold(0, KEY);
+    books.release(0, placed.clone());
+    books.writer.go_back(Height(0), &Digest::ZERO.into()).unwrap();
+    assert!(books.index.payment_of(placed.clone()).unwrap().is_rejected());
+    books.extend(&placed);
+    assert!(!books.index.payment_of(placed).unwrap().is_rejected());
 }
 
 /// A known issue: only the line that has placed a hold says truly what its tag is.

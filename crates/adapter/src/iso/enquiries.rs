@@ -15,7 +15,6 @@ use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
-use crate::tag::Tag;
 
 const UNCOMPARED: &str = "a payment has this key, but its message is not at hand to compare the rest. Give no other id and \
     only the two banks that settle, or send the payment's own message again";
@@ -109,12 +108,7 @@ impl Adapter {
             chosen => chosen?.map(|(evidence, _)| evidence.booked),
         };
         let Some(first) = first else { return Ok(None) };
-        // The end of a rejected hold that a loss has undone is no longer among the lines.
-        let undone = Tag::key_of(&first.line.detail)
-            .map(|key| self.index.undone_rejections(key, KeyLife::WhileIndexed))
-            .transpose()?;
-        let remembered = undone.into_iter().flatten().find(|its| its.first == first);
-        let payment = remembered.map_or_else(|| self.index.complete(first), Ok)?;
+        let payment = self.index.payment_of(first)?;
         let is_settled = matches!(payment.state(), State::Settled { .. });
         require!(!(is_settled && lacks_message && mention.needs_message()), Unknown, "{UNCOMPARED}");
         Ok(Some(payment))

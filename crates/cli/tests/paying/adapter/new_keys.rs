@@ -127,8 +127,8 @@ fn a_payment_at_an_adapter_without_a_fence_stops_no_standby() {
 }
 
 /// A payment is signed with the account's old key, and its bytes arrive once that is back. Meanwhile the account has a `new` key,
-/// and the request is repeated at the adapter that comes `next`. Gives the status of that repeat, and what has been paid.
-fn repeat_between_two_rekeys(new: &str, next: &str) -> (u16, u64) {
+/// and the adapter that comes `next` is asked about it. Gives the status of that answer, and what has been paid.
+fn ask_between_two_rekeys(new: &str, next: &str, ask: fn(&Adapter) -> u16) -> (u16, u64) {
     let mut net = start_net();
     let [old, listed, foreign] =
         ["old", "listed", "foreign"].map(|name| new_key(&net.folder, &format!("{name}.key")));
@@ -166,15 +166,23 @@ fn repeat_between_two_rekeys(new: &str, next: &str) -> (u16, u64) {
             adapter = start(&net.folder, dir);
         }
     }
-    let status = eventually(|| {
-        let status = (0..2).map(|_| adapter.pay("invoice", &order(8, 1, "0.01")).status).min();
-        status.filter(|status| *status == 200 || new == "foreign")
-    });
+    let status =
+        eventually(|| (0..2).map(|_| ask(&adapter)).min().filter(|status| *status < 500 || new == "foreign"));
     signal(&adapter.process, Signal::STOP);
     rekey(&net.folder, &old);
     let patience = std::time::Duration::from_secs(3);
     net.folder.with_client(async |client, _| drop(client.with_timeout(patience).submit(&signed, None).await));
     (status, balance(&net.folder, 1) - OPENING)
+}
+
+fn repeat_between_two_rekeys(new: &str, next: &str) -> (u16, u64) {
+    ask_between_two_rekeys(new, next, |adapter| adapter.pay("invoice", &order(8, 1, "0.01")).status)
+}
+
+#[test]
+fn a_key_that_comes_back_pays_no_request_that_was_not_found() {
+    let look_up = |adapter: &Adapter| adapter.get("/v1/payments/invoice?from=8").status;
+    assert_eq!(ask_between_two_rekeys("listed", "running", look_up), (404, 0));
 }
 
 #[test]
