@@ -127,6 +127,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The archive](decisions/the-archive.md)
 - [The backstop](decisions/the-backstop.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
+- [The ledger's notes](decisions/the-ledgers-notes.md)
 - [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)
 - [The pace follows queueing](decisions/pacing.md)
 - [The panel](decisions/the-panel.md)
@@ -168,7 +169,9 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [`rent` and `rent ` both paid](bugs/a-name-with-a-space-at-its-end.md)
 - [`status` hid that a validator's rejoins had run out](bugs/status-hid-that-rejoins-had-run-out.md)
 - [`status` said that a transfer could settle when none could](bugs/status-that-was-green-too-soon.md)
+- [`submit` called bytes a conflict that then settled](bugs/a-conflict-over-claims-was-not-final.md)
 - [`submit` reported a device's lasting refusal as passing](bugs/a-files-device-error-said-try-again.md)
+- [`submit` says expired where `payment_status` says pending](bugs/expired-beside-pending.md)
 - [A `conflict` that came too soon](bugs/a-conflict-that-came-too-soon.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A `conflict` that was not final](bugs/a-conflict-that-was-not-final.md)
 - [A backup that passed for a current disk](bugs/a-backup-that-passed-for-a-current-disk.md)
@@ -195,6 +198,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A cut-off validator passed for an idle network](bugs/a-cut-off-validator-passed-for-idle.md)
 - [A damaged observer never caught up](bugs/a-damaged-observer-never-caught-up.md)
 - [A damaged oldest snapshot was never fetched again](bugs/a-damaged-oldest-snapshot.md)
+- [A data folder's lock could outlive its owner](bugs/a-lock-outlived-its-folder.md)
+- [A decision on a half-sealed loss counted on a validator whose key that loss took away](bugs/a-half-sealed-loss-took-a-needed-key.md)
 - [A decision on a half-sealed loss counts a validator whose key that loss takes away](bugs/an-adopted-loss-takes-a-needed-key.md)
 - [A decision that came a moment late](bugs/a-decision-that-came-a-moment-late.md)
 - [A decision that was never needed stayed valid for ever](bugs/an-unused-decision-never-lapsed.md)
@@ -206,7 +211,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A false `by_member` hid an account from its member's statement](bugs/a-false-by-member.md)
 - [A far holder cost the leader its place](bugs/a-far-holder-cost-the-leader-its-place.md)
 - [A far witness was never heard](bugs/a-far-witness-was-never-heard.md)
-- [A fast minority and one fast payer expire holds early](bugs/a-fast-minority-and-one-fast-payer.md)
+- [A fast minority and one fast payer expired holds early](bugs/a-fast-minority-and-one-fast-payer.md)
 - [A feed gave up before its timeout](bugs/a-feed-gave-up-before-its-timeout.md)
 - [A feed with nothing to read hid a loss](bugs/an-empty-feed-hid-a-loss.md)
 - [A fence could be given out again after a loss](bugs/a-fence-came-back-after-a-loss.md)
@@ -226,10 +231,12 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A genesis that was drafted on a fast clock made every payment expire](bugs/a-genesis-from-a-fast-clock.md)
 - [A given-up checkpoint came back at a restart](bugs/a-given-up-checkpoint-came-back-at-a-restart.md)
 - [A given-up disk and an empty one bore each other out](bugs/a-given-up-disk-and-an-empty-one-agreed.md)
+- [A half-paid job with several payers could not be finished after the upgrade](bugs/a-half-paid-job-with-several-payers.md)
 - [A job that took over a minute to send through one validator never ended](bugs/a-long-job-never-ended.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [A job was told `conflict` after a recovery that had undone nothing](bugs/a-false-conflict-after-a-recovery.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [A job's name had a tab](bugs/a-name-with-a-tab.md)
 - [A kept copy of further payers](bugs/a-kept-copy-of-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A kept post waited for the next payment](bugs/a-kept-post-waited-for-a-payment.md)
 - [A key that can never sign was called unavailable](bugs/a-key-that-never-signs-was-called-unavailable.md)
 - [A laggard never asked for further payers](bugs/a-laggard-never-asked-for-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A late validator refused a client that had been posted again](bugs/a-late-validator-missed-a-new-post.md)
@@ -244,22 +251,26 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A liar that trickled or flooded held a client](bugs/a-liar-that-trickled-or-flooded.md)
 - [A liar with replaced keys had a new machine copy false blocks](bugs/replaced-keys-forged-blocks-for-a-new-machine.md)
 - [A liar's rival displaced a block that honest validators had sealed](bugs/a-liars-rival-displaced-a-sealed-block.md)
+- [A line did not show its group header, or who had signed it](bugs/a-line-did-not-show-its-group-header.md)
 - [A list of accounts without proofs believed anybody](bugs/a-list-of-accounts-believed-anybody.md)
 - [A list that 0.3.0 began in other parts](bugs/a-list-that-0-3-began-in-other-parts.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that 0.3.0 paid payer by payer](bugs/a-list-that-0-3-paid-payer-by-payer.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that had been paid was called a conflict](bugs/a-paid-list-called-a-conflict.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that was run again under a new issuer paid its transfers twice](bugs/a-new-issuers-list-paid-again.md)
 - [A listed certificate was distrusted in silence](bugs/a-listed-certificate-was-distrusted.md)
-- [A listed observer that prunes carries no old block](bugs/a-listed-pruning-observer-carries-nothing.md)
+- [A listed observer that prunes carried no old block](bugs/a-listed-pruning-observer-carries-nothing.md)
+- [A lone liar with replaced keys forked a laggard that had a checkpoint](bugs/a-lone-liar-bore-out-its-own-forgery.md)
 - [A lone source did not carry the blocks that it had pruned](bugs/a-lone-source-did-not-carry-old-blocks.md)
 - [A lone survivor after a pilot](bugs/a-lone-survivor-after-a-pilot.md)
-- [A long timeout makes an accept drop its hold's reference](bugs/a-long-timeout-drops-a-holds-reference.md)
+- [A long timeout made an accept drop its hold's reference](bugs/a-long-timeout-drops-a-holds-reference.md)
 - [A longer retention lost the snapshot that history rested on](bugs/a-longer-retention-lost-its-snapshot.md)
+- [A loss activated version 4 unasked](bugs/a-loss-activated-version-4-unasked.md)
 - [A loss back to before version 3 reused a member's number, and undid an activation](bugs/a-loss-back-to-before-version-3.md)
 - [A loss brought back replaced keys, withdrawn certificates and leavers, and undid freezes](bugs/a-loss-gave-authority-back.md)
 - [A loss froze the accounts of a leaver whose successor had left too](bugs/a-successor-that-left-froze-accounts.md)
 - [A loss hid standing blocks that shared an object with undone ones](bugs/a-loss-hid-standing-blocks-of-a-shared-object.md)
 - [A loss kept an unfreeze without the new key before it](bugs/a-kept-unfreeze-let-a-leaked-key-pay.md)
+- [A loss left a network of one member](bugs/a-loss-left-one-member.md)
 - [A loss let withdrawn clients back in](bugs/a-loss-let-withdrawn-clients-back-in.md)
 - [A loss that kept a validator key left no quorum](bugs/a-kept-key-left-no-quorum.md)
 - [A loss that went back to version 1 outdated no id](bugs/a-loss-back-to-version-1.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
@@ -283,6 +294,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A name that 0.4.0 had paid showed its refusal](bugs/a-paid-old-name-showed-its-refusal.md)
 - [A needless, damaged note shut the whole archive](bugs/a-damaged-note-shut-the-archive.md)
 - [A new account stranded a bank's messages](bugs/a-new-account-stranded-a-bank-s-messages.md)
+- [A new adapter did not know its bank's old BIC](bugs/a-new-adapter-did-not-know-the-old-bic.md)
 - [A new bank's messages were never asked for](bugs/a-new-bank-s-messages-were-never-asked-for.md)
 - [A new BIC lost the payments without a UETR](bugs/a-new-bic-lost-payments-without-a-uetr.md)
 - [A new directory paid a message again](bugs/a-new-directory-paid-a-message-again.md)
@@ -303,7 +315,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A party that was out of names could neither join nor cancel a deal](bugs/a-party-out-of-names-could-not-cancel.md)
 - [A passing error could erase `epochs` or `withdrawn.json`](bugs/passing-errors-erased-what-outlasts-the-data.md)
 - [A paused survivor vouched for its chain](bugs/a-paused-survivor-vouched-for-its-chain.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
-- [A payee can mark its payer's debit as a return](bugs/a-payee-marks-its-payers-debit-as-a-return.md)
+- [A payee could mark its payer's debit as a return](bugs/a-payee-marks-its-payers-debit-as-a-return.md)
 - [A payee relabelled its payer's debit](bugs/a-payee-relabelled-its-payer-s-debit.md)
 - [A payer forged a letter's currency](bugs/a-payer-forged-a-letter-s-currency.md)
 - [A payer's enquiry about a pacs.008 was compared with too little](bugs/no-copy-of-an-instant-payment.md)
@@ -316,13 +328,14 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A prepared proposal from the future stalled the chain](bugs/a-prepared-proposal-from-the-future.md)
 - [A pruned validator threw its ledger away for a page of names](bugs/a-pruned-log-threw-its-ledger-away.md)
 - [A read took another network's word](bugs/the-word-of-another-network.md)
-- [A reader gets no statement up to now on an idle network](bugs/no-statement-for-a-reader-on-an-idle-network.md)
+- [A reader got no statement up to now on an idle network](bugs/no-statement-for-a-reader-on-an-idle-network.md)
 - [A readmission under wrong clocks stalled the next restart](bugs/a-readmission-under-slow-clocks.md)
 - [A receipt that was out of reach was called pruned](bugs/a-receipt-out-of-reach-was-called-pruned.md)
 - [A recent account could be of any age](bugs/a-recent-account-from-the-genesis.md)
 - [A recovery across a switch to `raft`](bugs/a-recovery-across-a-switch-to-raft.md)
 - [A recovery dropped the fill of a gap](bugs/a-recovery-dropped-the-fill-of-a-gap.md)
 - [A recovery passed over a survivor that heard no peer](bugs/a-recovery-passed-over-a-cut-off-survivor.md)
+- [A refused `init` had already replaced a validator's TLS key and its lists](bugs/a-refused-init-replaced-tls-files.md)
 - [A refused accept is called pending to the hold's payer](bugs/a-refused-accept-is-called-pending.md)
 - [A refused burst of short reads is passed on whole](bugs/a-refused-burst-is-passed-on.md)
 - [A refused payment settled](bugs/a-refused-payment-that-settled.md)
@@ -330,6 +343,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A rejected key paid after a loss](bugs/a-rejected-key-paid-after-a-loss.md)
 - [A replayed certificate halted a newcomer](bugs/a-replayed-certificate-halted-a-newcomer.md)
 - [A resend between busy processors](bugs/a-resend-between-busy-processors.md)
+- [A restart forgot the room of busy origins](bugs/leases-were-lost-at-a-restart.md)
 - [A restart in one spell of fast clocks let the next move block time](bugs/a-second-spell-of-fast-clocks.md)
 - [A restore under a running adapter paid its keys again](bugs/a-restore-under-a-running-adapter.md)
 - [A retry paid lines that release 0.4.0 had retried under another name](bugs/old-refusals-were-retried-unchecked.md)
@@ -341,6 +355,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A running client after a recovery that undid keys](bugs/a-running-client-after-undone-keys.md)
 - [A scrub that started over](bugs/a-scrub-that-started-over.md)
 - [A second drafter could not build on a half-sealed loss](bugs/a-second-drafter-left-out-a-half-sealed-loss.md)
+- [A second loss dropped what the first had kept](bugs/a-second-loss-dropped-what-the-first-had-kept.md)
 - [A second loss listed a placeholder as an undone newcomer's key](bugs/a-placeholder-for-an-undone-newcomers-key.md)
 - [A second recovery took the chain that the first gave up](bugs/a-second-recovery-took-the-given-up-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A short pause of the only holder fails a read](bugs/a-short-pause-of-the-only-holder.md)
@@ -351,6 +366,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A sole sender was held](bugs/a-sole-sender-was-held.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A space before a quotation mark changed the reference](bugs/a-space-before-a-quotation-mark.md)
 - [A stale balance from one liar](bugs/a-stale-balance-from-one-liar.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A stale observer's height stopped an account's payments](bugs/a-stale-observers-height-stopped-an-account.md)
 - [A stall after a recovery of release 0.4.0](bugs/a-stall-after-a-recovery-of-0-4.md)
 - [A stall used up an honest validator's ration of junk](bugs/a-stall-used-up-the-ration.md)
 - [A standby took the payee's silence for agreement](bugs/a-standby-took-silence-for-agreement.md)
@@ -393,6 +409,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An accept, a release and a later line were said to be in no block](bugs/ids-that-the-payer-had-not-signed.md)
 - [An accepted loss brought leaked keys back, unsaid](bugs/an-accepted-loss-revived-keys.md)
 - [An account's feed called a held block pruned](bugs/an-accounts-feed-needed-many-holders.md)
+- [An account's old key came back, and a request paid twice](bugs/an-old-key-came-back-and-paid-twice.md)
 - [An acknowledgement accepted the opposite payment](bugs/an-acknowledgement-accepted-the-opposite-payment.md)
 - [An adapter bundled more than its device could sign](bugs/an-adapter-bundled-more-than-its-device-signs.md)
 - [An adapter called a first request a repeat](bugs/a-first-request-was-called-a-repeat.md)
@@ -428,6 +445,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An earlier try of a join took effect after a refusal](bugs/an-earlier-try-outlived-a-refusal.md)
 - [An enquiry called a rejected payment pending after a loss](bugs/an-enquiry-called-an-undone-rejection-pending.md)
 - [An enquiry confirmed another payment](bugs/an-enquiry-confirmed-another-payment.md)
+- [An enquiry kept a hold's rejection through two losses](bugs/an-enquiry-kept-a-rejection-through-two-losses.md)
 - [An entry with a far snapshot ended all snapshots](bugs/a-far-snapshot-passed-the-audit.md)
 - [An expired spare certificate made a validator unready](bugs/a-spare-certificate-made-a-validator-unready.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
@@ -447,6 +465,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An outage lengthened the locked chain](bugs/an-outage-lengthened-the-locked-chain.md)
 - [An output file lost its group, or replaced the checkpoint](bugs/outputs-replaced-too-much.md)
 - [An output file replaced a device's key file](bugs/an-output-replaced-a-device-s-key-file.md)
+- [An overload left submissions unanswered](bugs/an-overload-left-offers-unanswered.md)
 - [An overload sent submissions too late for an answer](bugs/submissions-sent-too-late-for-an-answer.md)
 - [An undone accept used up its key](bugs/an-undone-accept-used-up-its-key.md)
 - [An undone newcomer counted as a surviving disk](bugs/an-undone-newcomer-counted-as-a-survivor.md)
@@ -454,6 +473,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An undone retirement shut the member's clients out](bugs/an-undone-retirement-shut-clients-out.md)
 - [An unnamed payment that was first tried under a fast clock hung for as long](bugs/a-signing-from-a-fast-clock-was-stored.md)
 - [An unused decision vouched for keys that were replaced later](bugs/a-decision-vouched-for-replaced-keys.md)
+- [An upgraded adapter stopped paying](bugs/an-upgraded-adapter-stopped-paying.md)
 - [Another currency's pause stopped a file](bugs/another-currencys-pause-stopped-a-file.md)
 - [Another day's payment passed for a repeat](bugs/another-day-s-payment-passed-for-a-repeat.md)
 - [Approvers did not see the `numbers` line](bugs/approvers-did-not-see-the-numbers-line.md)
@@ -487,6 +507,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Laggards waited for the busiest validators](bugs/laggards-waited-for-the-busiest.md)
 - [Large steps were never mended](bugs/large-steps-were-never-mended.md)
 - [Last month's payment hid a rejection under the same key](bugs/last-months-payment-hid-a-rejection.md)
+- [Leavers paid and gave orders before they had retired again](bugs/leavers-acted-after-a-loss.md)
 - [Liars kept the room for long carried answers](bugs/liars-kept-the-room-for-long-answers.md)
 - [Liars that chose the leader](bugs/liars-that-chose-the-leader.md)
 - [Liars that hold turn after turn (not mended)](bugs/liars-that-hold-turn-after-turn.md)
@@ -534,6 +555,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md)
 - [Parts of a message were dropped](bugs/parts-of-a-message-were-dropped.md)
 - [Pauses that were taken for something else](bugs/pauses-taken-for-something-else.md)
+- [Posts could crowd freezes and new keys out of a decision](bugs/posts-crowded-freezes-out-of-a-decision.md)
 - [Python and another cut of an old list](bugs/python-and-another-cut-of-an-old-list.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client could not connect after the main thread had returned](bugs/python-after-the-main-thread.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client hung in a second event loop](bugs/python-in-a-second-event-loop.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
@@ -580,6 +602,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The simulator forgot that a disk was vouched for](bugs/the-simulator-forgot-an-operators-word.md)
 - [The window on a full line shrank for good](bugs/a-window-that-shrank-for-good.md)
 - [Three faults of a standstill](bugs/three-faults-of-a-standstill.md)
+- [Three rival files can all lose](bugs/three-rival-files-all-lose.md)
 - [Three tests that failed now and then](bugs/three-tests-that-failed-now-and-then.md)
 - [Tomorrow's payment was paid today](bugs/tomorrow-s-payment-was-paid-today.md)
 - [Two adapters supersede each other after a loss](bugs/two-adapters-superseded-each-other.md)
@@ -600,6 +623,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Unread answers to retries took gigabytes](bugs/unread-retries-took-gigabytes.md)
 - [Validators pruned behind a false object](bugs/validators-pruned-behind-a-false-object.md)
 - [Waits outlast an outage](bugs/waits-outlast-an-outage.md)
+- [What is left of recoveries](bugs/what-is-left-of-recoveries.md)
 - [What the withheld votes left](bugs/what-the-withheld-votes-left.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Whole copies at a restart](bugs/whole-copies-at-a-restart.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [With a device, a file of many payers was never paid](bugs/ids-aged-in-a-devices-queue.md)
@@ -667,6 +691,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The check of the promises on version 0.4](checks/the-fifth-check.md)
 - [The check of the promises on version 0.5, on separate machines](checks/the-seventh-check.md)
 - [The check of the promises on version 0.5](checks/the-sixth-check.md)
+- [The checker learns version 4](checks/the-checker-learns-version-4.md)
 - [The eleventh check](checks/the-eleventh-check.md)
 - [The fifteenth check](checks/the-fifteenth-check.md)
 - [The fourteenth check](checks/the-fourteenth-check.md)
