@@ -178,9 +178,27 @@ impl Directory {
 
     /// The way to a bank that a paid message names. If it is no longer listed, the line's `account` may show one.
     pub fn courier(&self, name: &str, account: AccountId) -> Result<&Arc<Courier>> {
-        self.bank(name)
+        self.bank_at(name, account)
             .map(|bank| &bank.courier)
             .or_else(|unknown| self.couriers.get(&account).ok_or(unknown))
+    }
+
+    /// The bank that a paid message means by `name`, where its line has this `account`. A branch that has got a BIC of its own no
+    /// longer counts as its head office. If only other adapters say that it has, it counts as unknown.
+    pub fn bank_at(&self, name: &str, account: AccountId) -> Result<&Bank> {
+        let listed = self.bank(name)?;
+        if self.has_entry(name) || listed.has(account) {
+            return Ok(listed);
+        }
+        let had_it = self.former_accounts.iter().any(|its| its.bic == name && its.account == account);
+        let is_heir = |bank: &&Bank| had_it && self.replaced_by(&bank.bic).iter().any(|its| its == name);
+        let may_be_heir = |bank: &Bank| bank.has(account) && self.heard_bics(&bank.bic).contains(name);
+        match self.banks().find(is_heir) {
+            None if self.banks().any(may_be_heir) => {
+                Err(Kind::UnknownBank.because(format!("{name} may have a new BIC")))
+            }
+            heir => Ok(heir.unwrap_or(listed)),
+        }
     }
 
     pub fn is_one_bank(&self, first: &str, second: &str) -> bool {

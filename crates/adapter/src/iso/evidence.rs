@@ -54,7 +54,8 @@ impl Evidence {
         let mut parties = Party::of(&self.booked.line.transfer);
         if let Some(Instruction { payer, payee, currency, .. }) = &self.message {
             for (party, name) in parties.iter_mut().zip([payer, payee]) {
-                (party.name, party.present) = (Some(name.as_str()), directory.account(name, currency).ok());
+                let present = directory.bank_at(name, party.account).and_then(|bank| bank.account(currency));
+                (party.name, party.present) = (Some(name.as_str()), present.ok());
             }
         }
         parties

@@ -49,6 +49,14 @@ impl Directory {
         self.subject(name).and_then(heard).unwrap_or_default()
     }
 
+    /// Whether the bank's own adapter has answered [the question](Self::learn_bics).
+    pub fn has_told_its_bics(&self, name: &str) -> bool {
+        let has_told = |(name, bank): (_, &Bank)| {
+            Some(!self.hearsay.0.lock().get(name)?.borrow().awaited.contains(&bank.address))
+        };
+        self.subject(name).and_then(has_told).unwrap_or(false)
+    }
+
     /// The first call for a `payer` asks all adapters, until each has answered. Calls wait for that of the bank `peer`, but only
     /// in the first seconds, since a payment does not need its payee's adapter.
     pub async fn learn_bics(&self, ids: &Ids, payer: &str, peer: &str) {

@@ -109,7 +109,11 @@ impl Adapter {
         }
         let unit = self.unit_named(&Caller::of_all_accounts(), payee, &instruction.currency).await?;
         let (_, until) = booked.placed_hold().unwrap_or_default();
-        let (directory, identities) = (&self.iso.directory, instruction.identities(&self.iso.directory));
+        let directory = &self.iso.directory;
+        if !instruction.identities(directory).iter().any(|identity| identity.is_of(&booked.line)) {
+            directory.learn_bics(&instruction.ids, instruction.first_payer(), &instruction.payer).await;
+        }
+        let identities = instruction.identities(directory);
         let Transfer { from, to, .. } = booked.line.transfer;
         let were_theirs = self.were_theirs(instruction, booked, salt).await;
         let accounts = if were_theirs { [from, to] } else { instruction.accounts(directory)? };

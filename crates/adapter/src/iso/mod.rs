@@ -123,6 +123,13 @@ impl Iso {
         self.mark(instruction, booked.line.transfer.from).has_terms_of(booked.id)
     }
 
+    /// Whether the outbox's `copy` is not the message of this line. Under a UETR, a repeat with another header counts as that.
+    fn is_unpaid_try(&self, copy: &Instruction, booked: &Booked) -> crate::problem::Result<bool> {
+        Ok(self.has_paid_terms(copy, booked) == Some(false)
+            && (copy.ids.uetr.is_none()
+                || self.outbox.is_before(booked.line.detail.digest.unwrap_or_default(), booked.time)?))
+    }
+
     fn key(&self, purpose: &impl BorshSerialize) -> [u8; 32] {
         blake3::keyed_hash(&blake3::derive_key("switchyard adapter 1 mark", &self.secret), &encode(purpose))
             .into()

@@ -56,6 +56,12 @@ impl Outbox {
         Ok(!self.readers.query(sql, params![digest.0, time.0 as i64], |_| Ok(()))?.is_empty())
     }
 
+    /// Whether it has a copy from before this `time`.
+    pub fn is_before(&self, digest: Digest, time: Timestamp) -> Result<bool> {
+        let sql = "SELECT 1 FROM sent WHERE digest = ? AND time < ?";
+        Ok(!self.readers.query(sql, params![digest.0, time.0 as i64], |_| Ok(()))?.is_empty())
+    }
+
     pub fn message(&self, digest: Digest) -> Result<Option<String>> {
         Ok(self
             .readers

@@ -190,15 +190,19 @@ impl Adapter {
         self.iso.outbox.add(Sent { time, digest, message: instruction.envelope(), is_new }).await
     }
 
-    /// Whether the outbox has a try that has not paid, and `instruction` is the one that has.
+    /// Whether the outbox has a try that has not paid, in place of the repeat in `instruction`.
     async fn has_stale_copy(&self, instruction: &Instruction, first: &Booked) -> Result<bool> {
         let Some(text) = self.iso.outbox.message(first.line.detail.digest.unwrap_or_default())? else {
             return Ok(false);
         };
-        let has_paid = |message: &Instruction| self.iso.has_paid_terms(message, first) == Some(true);
-        Ok(text != instruction.envelope()
-            && has_paid(instruction)
-            && !self.iso.for_callers.instruction(text).await.is_ok_and(|copy| has_paid(&copy)))
+        if text == instruction.envelope() {
+            return Ok(false);
+        }
+        self.iso
+            .for_callers
+            .instruction(text)
+            .await
+            .map_or(Ok(false), |copy| self.iso.is_unpaid_try(&copy, first))
     }
 
     /// Has the message of a payment delivered, and waits for any hold to end.

@@ -119,7 +119,7 @@ impl Adapter {
         let (directory, has_come) = (&self.iso.directory, self.iso.inbox.has(&booked)?);
         let Some(message) = self.text_of(&booked)? else { return Ok(()) };
         let copy = self.iso.for_peers.instruction(message.clone()).await?;
-        let is_unpaid_try = self.iso.has_paid_terms(&copy, &booked) == Some(false);
+        let is_unpaid_try = self.iso.is_unpaid_try(&copy, &booked)?;
         let courier = match has_come {
             true => directory.courier(&copy.payer, booked.line.transfer.from)?,
             false if !is_unpaid_try && self.has_sent(&booked).await? => {

@@ -179,7 +179,7 @@ impl Adapter {
                 let is_true = self.sends_messages(booked.line.transfer.from).await?;
                 let Some(message) = self.iso.outbox.message(digest)?.filter(|_| is_true) else { continue };
                 let Ok(named) = self.iso.for_peers.instruction(message.clone()).await else { continue };
-                if self.iso.has_paid_terms(&named, &booked) == Some(false) {
+                if self.iso.is_unpaid_try(&named, &booked)? {
                     continue;
                 }
                 let Ok(courier) = self.iso.directory.courier(&named.payee, booked.line.transfer.to) else {

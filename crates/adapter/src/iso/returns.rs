@@ -47,7 +47,12 @@ impl Adapter {
     /// The identity of a new return, which has the tag under which its original has come, and that original's two accounts.
     pub(super) async fn original_of(&self, instruction: &Instruction) -> Result<(Identity, [AccountId; 2])> {
         let (directory, Instruction { ids, payer, payee, .. }) = (&self.iso.directory, instruction);
-        let are_banks = |[from, to]: [Party; 2]| from.is(directory, payee) && to.is(directory, payer);
+        // The original's name for a branch may stand for another bank by now, which must not get the money.
+        let gets_it = |from: Party| {
+            from.present.is_none_or(|its| directory.bank(payee).is_ok_and(|bank| bank.has(its)))
+        };
+        let are_banks =
+            |[from, to]: [Party; 2]| from.is(directory, payee) && gets_it(from) && to.is(directory, payer);
         let is_original =
             |it: &Booked| it.is_payment() && it.outcome.is_success() && !it.line.detail.is_return;
         let is_likely = |it: &Booked| is_original(it) && are_banks(Party::of(&it.line.transfer));
@@ -82,6 +87,11 @@ impl Adapter {
             !is_doubtful,
             Unknown,
             "a payment has come under these ids, but the adapter cannot tell from which bank"
+        );
+        require!(
+            ids.uetr.is_some() || directory.has_told_its_bics(payee),
+            Unknown,
+            "the adapter knows no such payment, but that of {payee} has not said yet under which BICs it has paid"
         );
         Err(Kind::NotFound.because(match ids.uetr {
             Some(uetr) => format!("the adapter knows no settled payment {uetr} from {payee} to {payer}"),

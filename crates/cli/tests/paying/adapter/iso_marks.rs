@@ -251,3 +251,16 @@ fn an_amended_message_pays_nothing_although_the_old_account_has_gone_to_a_custom
 fn an_amended_message_of_0_7_0_pays_nothing_although_the_old_account_has_gone_to_a_customer() {
     amend_after_the_old_account_has_gone_to_a_customer(Payer::Release070);
 }
+
+#[test]
+fn a_reminder_brings_a_repeat_that_has_the_uetr_and_another_date() {
+    let (net, banks) = (start_net(), Banks::new());
+    for (dir, day) in [("first", "2025-01-06"), ("standby", "2025-01-07")] {
+        let message = dated(A, day).replace(&element("TxId", "1"), &uetr(1));
+        pay_and_deliver(&banks.start(&net.folder, 0, dir), &message);
+    }
+    for file in ["inbox.db", "inbox.db-wal"] {
+        std::fs::remove_file(net.folder.path(format!("standby/data/{file}"))).unwrap();
+    }
+    await_letter(&banks.start(&net.folder, 0, "standby"), &mut "0".into(), &uetr(1));
+}

@@ -143,3 +143,54 @@ fn an_old_uetr_pays_nothing_from_a_new_account() {
     }
     assert_eq!(calendar.balance(1), calendar::OPENING + 5);
 }
+
+#[test]
+fn a_branch_with_a_bic_of_its_own_is_not_taken_for_its_head_office() {
+    const BRANCH: &str = "AAAADEFF123";
+    let (net, mut banks, ids) = (start_net(), Banks::new(), element("TxId", "1"));
+    banks.directory = banks.entry_with(BRANCH, 0) + &banks.entry_with(B, 1) + &banks.entry_with(A, 8);
+    let both = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    [&ids, &uetr(1)].iter().for_each(|ids| pay_and_deliver(&both[0], &pacs_009(BRANCH, B, ids)));
+    drop(both);
+    banks.directory = banks.directory.replace(BRANCH, NEW);
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(NEW, B)])), PAID);
+    let back = |bic| send(&b, &pacs_004(B, bic, &(element("RtrId", bic) + &original(&uetr(1)))));
+    expect(&back(BRANCH), &rejected("NOOR"));
+    expect(&back(NEW), PAID);
+    drop(a);
+    expect(&send(&banks.start(&net.folder, 0, "standby"), &pacs_009(NEW, B, &ids)), PENDING);
+    assert_eq!(balance(&net.folder, 1), OPENING + 900);
+}
+
+/// B returns a payment without a UETR to A's new BIC, at the adapter of A in `dir`. Gives the return.
+fn return_to_a_new_bic(folder: &crate::fixture::Folder, banks: &mut Banks, dir: &str) -> String {
+    let ids = element("TxId", "1");
+    let both = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(folder, member, dir));
+    pay_and_deliver(&both[0], &pacs_009(A, B, &ids));
+    drop(both);
+    banks.directory = banks.directory.replace(A, NEW);
+    let [_a, b] = [(0, dir), (1, "b")].map(|(member, dir)| banks.start(folder, member, dir));
+    let back = pacs_004(B, NEW, &(element("RtrId", "R") + &original(&ids)));
+    pay_and_deliver(&b, &back);
+    back
+}
+
+#[test]
+fn a_return_under_a_former_bics_key_comes_to_one_standby_and_is_not_rejected_by_another() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let back = return_to_a_new_bic(&net.folder, &mut banks, "a-standby");
+    expect(&send(&banks.start(&net.folder, 1, "b-standby"), &back), PENDING);
+}
+
+/// A known issue: the return's key has the old BIC, which neither its message nor any adapter names.
+#[test]
+#[should_panic(expected = "the paid return is rejected")]
+fn a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let back = return_to_a_new_bic(&net.folder, &mut banks, "a");
+    let [_a, b] =
+        [(0, "a-standby"), (1, "b-standby")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let reply = eventually(|| Some(send(&b, &back)).filter(|reply| !reply.contains(PENDING)));
+    assert!(!reply.contains("RJCT"), "the paid return is rejected");
+}
