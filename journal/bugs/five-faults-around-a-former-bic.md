@@ -10,7 +10,7 @@
 | A standby never delivered a repeat with a UETR and another date. | The mark made it pass for an unpaid try. | Under a UETR, only a copy from before the payment's block counts as one. |
 | A standby refused a message whose key had a former BIC. | Only the payer's side asked for old BICs. | The payee's side asks too, if no key that it knows fits the line. |
 
-**Tests.** `a_branch_with_a_bic_of_its_own_is_not_taken_for_its_head_office`, `a_return_under_a_former_bics_key_comes_to_one_standby_and_is_not_rejected_by_another` and `a_reminder_brings_a_repeat_that_has_the_uetr_and_another_date`.
+**Tests.** `a_branch_with_a_bic_of_its_own_is_not_taken_for_its_head_office`, `a_return_under_a_former_bics_key_comes_to_one_standby_and_is_not_rejected_by_another` and `a_reminder_brings_a_repeat_that_has_the_uetr_and_another_date`. With the program from before, the first and the last failed, and the second had not got its delivery after 100 s.
 
 **Cost.** A return that names an unknown `TxId` gets `PDNG` in place of `NOOR` until the other bank's adapter has once answered.
 
