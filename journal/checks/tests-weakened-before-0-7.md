@@ -10,7 +10,7 @@ A model that had made none of these changes compared each with its original, and
 | Its run among 49 was deleted. | c1c531b5 | **Unknown.** No protocol finished within 15 minutes in the tests' profile, on a crowded machine. | It cannot run in CI. `MEMBERS=49 RATE=2000` and `PROTOCOL` give the same run by hand. |
 | The stand-in need not deal. | c7b3795d | It fails: 121 batches are dealt and 173 carried. The limit on waits is kept. | It is restored as an expected failure, with a known issue. A long wait still breaks it. |
 | The busy origin sent a third as much, in larger payments. | c7b3795d | It passes. | It is restored. |
-| The censor sends one batch a step in place of three. | 7d1fdd8e | It fails its own premise: the censor loses its place, and the queue has settled before it is measured. | The change was right. The burst is back as a second test, which demands that outcome, and that every pool has held all of the waiting queue before any of it is final. Its first form returned early, and so checked no room. |
+| The censor sends one batch a step in place of three. | 7d1fdd8e | It fails its own premise: the censor loses its place, and the queue has settled before it is measured. | The change hid the bug that the test is for. With a lease that ends as soon as it is not earned, the slower test still passes, since the queue arrives before the room is gone. The burst had failed its premise because the others took none of the leader's batches. It is back with all its assertions, after the leader has earned room too, and it fails with that planted bug. |
 | An origin's outage became a leader's short deafness. | e6e50bbc | It fails: the batches take 810 ms, against a limit of 500. | It is restored as an expected failure, with a known issue. They must still settle within 2 s under the same leader. |
 | The test of a leader without a panel was replaced. | e6e50bbc | It fails its own premise: the leader seats a new panel. | The replacement tests the same patience. The old steps are back beside it, and demand that new panel. |
 | Reads without proofs lost the liar that replays. | 47bbbb84 | It fails, but with five liars of seven, who are a quorum. | The original was wrong. A new test puts two such liars in every pair of places. |

@@ -215,14 +215,18 @@ fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little_at_49() {
 }
 
 /// The victim earns room beyond its share, and fills it. The leader then commits so much else that the victim has earned none.
-/// In each of so many `steps`, it proposes so many `batches_each` of its own. If it `keeps_lead`, the queue must wait in
-/// every pool to the end, and otherwise until it is ordered.
-fn expect_a_whole_queue_to_be_owed(steps: usize, batches_each: usize, keeps_lead: bool) {
+/// In each of so many `steps`, it proposes so many `batches_each` of its own.
+fn expect_a_whole_queue_to_be_owed(steps: usize, batches_each: usize) {
     let mut cluster = start_gullible(Setup { is_cramped: true, ..lean("pbft", 7) });
     let (everyone, victim) = (cluster.everyone(), 6);
     for _ in 0..500 {
         let payment = cluster.tagged_payment(320);
         cluster.submit(victim, &payment);
+        // The others take a burst only from a leader that has earned room too.
+        if batches_each > 1 {
+            let payment = cluster.tagged_payment(320);
+            cluster.submit(LEADER, &payment);
+        }
         cluster.run_for(STEP);
     }
     cluster.settle(victim, &everyone, SOON);
@@ -239,20 +243,12 @@ fn expect_a_whole_queue_to_be_owed(steps: usize, batches_each: usize, keeps_lead
         cluster.run_for(STEP);
     }
     cluster.lift(loss);
-    let pooled = |cluster: &Cluster, machine| {
-        let terms = cluster.status(machine).unwrap().buffered_bytes;
-        terms.into_iter().find_map(|(name, bytes)| (name == "pool").then_some(bytes)).unwrap()
-    };
-    let is_owed = |cluster: &Cluster| {
-        let queue_bytes = pooled(cluster, victim);
-        queue_bytes > 2 * cluster.setup.budget().pool_bytes_per_peer
-            && cluster.honest().into_iter().all(|peer| pooled(cluster, peer) >= queue_bytes)
-    };
-    let mut was_owed = false;
+    let mut own = Vec::new();
     for step in 0..280 {
         let mut batches = trickle.take_due(cluster.now());
         for _ in 0..if step < steps { batches_each } else { 0 } {
-            let batch = batch_of(&cluster.largest_payment());
+            own.push(cluster.largest_payment());
+            let batch = batch_of(&own[own.len() - 1]);
             batches.push(BatchRef { id: batch.id(), source: id(LEADER) });
             let message = Message::Batch(batch, Default::default());
             cluster.others(&[LEADER]).into_iter().for_each(|to| cluster.inject(LEADER, id(to), &message));
@@ -261,20 +257,27 @@ fn expect_a_whole_queue_to_be_owed(steps: usize, batches_each: usize, keeps_lead
             trickle.propose(&mut cluster, batches);
         }
         cluster.run_for(4 * STEP);
-        was_owed |= is_owed(&cluster) && !queue.iter().any(|its| cluster.is_final(its));
     }
+    let pooled = |cluster: &Cluster, machine| {
+        let terms = cluster.status(machine).unwrap().buffered_bytes;
+        terms.into_iter().find_map(|(name, bytes)| (name == "pool").then_some(bytes)).unwrap()
+    };
+    let queue_bytes = pooled(&cluster, victim);
     assert!(cluster.is_honest(victim));
-    assert_eq!(cluster.leader() == Some(LEADER), keeps_lead, "the censor's place");
-    assert!(if keeps_lead { is_owed(&cluster) } else { was_owed }, "a validator has no room for the queue");
+    assert!(own.iter().all(|its| cluster.is_final(its)), "the leader's own batches were not committed");
+    assert!(queue_bytes > 2 * cluster.setup.budget().pool_bytes_per_peer, "only {queue_bytes} bytes wait");
+    for peer in cluster.honest() {
+        assert!(pooled(&cluster, peer) >= queue_bytes, "validator {peer} has no room for the queue");
+    }
     cluster.expect("the queue settles", seconds(18), |cluster| queue.iter().all(|its| cluster.is_final(its)));
 }
 
 #[test]
 fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches() {
-    expect_a_whole_queue_to_be_owed(100, 1, true);
+    expect_a_whole_queue_to_be_owed(100, 1);
 }
 
 #[test]
 fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_a_burst() {
-    expect_a_whole_queue_to_be_owed(30, 3, false);
+    expect_a_whole_queue_to_be_owed(30, 3);
 }
