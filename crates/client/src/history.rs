@@ -44,6 +44,16 @@ impl FinalBlock {
     }
 }
 
+impl Link {
+    /// The encoded [`Finality`] that its source offers for the block at `height`. It is not checked.
+    pub(crate) async fn offered_finality(&self, height: Height) -> Result<Bytes, Setback> {
+        let request = AccountsRequest { height: Some(height.0), ..AccountsRequest::default() };
+        let mut api = self.api.clone();
+        let plain = api.get_accounts(checked_by_client(request.clone()));
+        Ok(self.or_carried(plain, Call::GetAccounts(request)).await?.finality)
+    }
+}
+
 impl Client {
     pub async fn block(&self, height: Height) -> Result<FinalBlock, Error> {
         if height == Height(0) {
@@ -66,11 +76,7 @@ impl Client {
             return Ok((self.network().genesis.header(), None));
         }
         let prove = |link: Arc<Link>| async move {
-            let request = AccountsRequest { height: Some(height.0), ..AccountsRequest::default() };
-            let mut api = link.api.clone();
-            let plain = api.get_accounts(checked_by_client(request.clone()));
-            let reply = link.or_carried(plain, Call::GetAccounts(request)).await?;
-            link.chain.prove_at(height, &reply.finality, &link.api).await
+            link.chain.prove_at(height, &link.offered_finality(height).await?, &link.api).await
         };
         let sealed = self.standing(None, || self.read(None, prove)).await?;
         Ok((sealed.header().clone(), Some(sealed.finality.clone())))

@@ -3,10 +3,13 @@
 
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use switchyard_types::*;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::bookmark::Landmark;
+use crate::setback::decode;
 use crate::{Bookmark, Client, Error};
 
 /// A check that takes longer is left for the next quiet spell.
@@ -215,13 +218,17 @@ impl Client {
     /// The headers from `height` down that only a recovery has made final. The chain that it gave up may have certified their
     /// rivals. A liar can only make the list longer.
     pub async fn only_sealed_up_to(&self, mut height: Height) -> Result<Vec<Header>, Error> {
-        let mut sealed = Vec::new();
+        let (mut sealed, mut others) =
+            (Vec::new(), self.validators().filter(|_| self.only.is_none()).collect());
         loop {
             match self.header(height).await {
                 Ok((header, Some(finality)))
                     if finality.certificate.statement.slot.round.is_decided()
                         && !self.shared.chain.recoveries().contains(&header) =>
                 {
+                    if self.is_certified_at_any(&header, &mut others).await {
+                        return Ok(sealed);
+                    }
                     height = Height(height.0 - 1);
                     sealed.push(header);
                 }
@@ -230,6 +237,29 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// A validator that has caught up may hold hundreds of certified blocks under a recovery's certificate alone, so the
+    /// `others` are asked for a better proof. Those that give none at all are not asked again.
+    async fn is_certified_at_any(&self, header: &Header, others: &mut Vec<ValidatorId>) -> bool {
+        // `Self::header` would give the proof that this client remembers.
+        let ask = |validator| async move {
+            let offered =
+                timeout(QUIET_CHECK_MAX, self.link(validator).offered_finality(header.height)).await;
+            (validator, offered.ok().and_then(|its| decode::<Finality>(&its.ok()?).ok()))
+        };
+        let mut answers: FuturesUnordered<_> = std::mem::take(others).into_iter().map(ask).collect();
+        while let Some((validator, answer)) = answers.next().await {
+            let Some(finality) = answer else { continue };
+            if finality.headers.contains(header)
+                && !finality.certificate.statement.slot.round.is_decided()
+                && finality.check(&self.epochs()).is_ok()
+            {
+                return true;
+            }
+            others.push(validator);
+        }
+        false
     }
 
     /// The bookmark of the block that stands at `height`, for a feed that begins after it.

@@ -68,6 +68,8 @@ pub enum Conduct {
     Drips,
     /// Opens streams of blocks and of movements, and sends nothing on them.
     FeignsIdleness,
+    /// Proves every header by the newest certificate, as one does that has caught up by one long commit.
+    CaughtUp,
     /// Says `behind` to every read, and that it has no quorum.
     LacksQuorum,
     /// Streams one true block, and the rest as soon as it is given another conduct.
@@ -445,7 +447,10 @@ impl Validator for Service {
         // A test of many pages asks for one account many times, which is read only once.
         let states = |same: &[u32]| std::iter::repeat_n(state(&same[0]), same.len());
         let finality = if (request.height.is_none() || request.accounts.is_empty()) && height > 0 {
-            bytes(&chain.blocks[height as usize - 1].0)
+            let later = &chain.blocks[height as usize - 1..];
+            let headers = later.iter().map(|(_, block)| block.header.clone()).collect();
+            let long = Finality::new(headers, later[later.len() - 1].0.certificate.clone());
+            bytes(if conduct == Conduct::CaughtUp { &long } else { &later[0].0 })
         } else {
             Bytes::new()
         };

@@ -32,6 +32,18 @@ async fn a_feed_with_nothing_to_read_still_says_that_its_last_block_was_given_up
     }
 }
 
+#[tokio::test]
+async fn a_source_that_has_caught_up_by_one_long_commit_does_not_lower_the_kept_height() {
+    for holder in HOLDERS {
+        let net = three_blocks(&[CaughtUp; VALIDATORS - 1]);
+        let lost = net.client.bookmark(Height(3)).await.unwrap();
+        net.chain.lock().go_back_to(Height(2));
+        let client = net.client.starting_at(ValidatorId(0)).unwrap();
+        let end = client.feed(holder, Height(4), Some(Height(1)), Some(lost)).await.unwrap().next().await;
+        assert!(matches!(&end, Err(Error::GivenUp { kept_height: Height(2), .. })), "{end:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_quiet_feed_waits_only_while_the_network_is_proved_idle() {
     tick_while_idle();
