@@ -12,3 +12,5 @@ A validator that has caught up can hold hundreds of blocks in that one commit. W
 **Test.** `a_source_that_has_caught_up_by_one_long_commit_does_not_lower_the_kept_height` failed before the fix.
 
 **Cost.** Each such block takes one question to every validator, and a silent one adds 2 s once. A client that can ask only a validator which has caught up still gets the cautious height, since that validator cannot prove a better one.
+
+**What is left.** Blocks that truly were only sealed still count as undone, even where the follower has read those very blocks and no rivals.
