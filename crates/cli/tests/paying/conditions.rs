@@ -209,11 +209,12 @@ fn an_id_stays_pending_after_one_signing_has_expired_only_while_another_can_sett
             client.submit(&Submission::sign(client.network_id(), &key, content), None).await
         };
         let status = async |id| client.payment_status(payer, id, Proofs::Checked).await.unwrap();
-        let [young, old] = [2, 61].map(|age| SubmissionId::new(ago(age), &[1; 10]));
+        let [young, old] = [2, 3600].map(|age| SubmissionId::new(ago(age), &[1; 10]));
         for (id, not_after, wanted) in
-            [(young, Some(ago(1)), PaymentStatus::Pending), (old, None, PaymentStatus::Expired)]
+            [(old, None, PaymentStatus::Expired), (young, Some(ago(3600)), PaymentStatus::Pending)]
         {
-            assert!(submit(id, not_after).await.unwrap_err().is_refusal(Cause::Expired));
+            let error = submit(id, not_after).await.unwrap_err();
+            assert!(error.is_refusal(Cause::Expired), "{wanted:?}: {error:?}");
             assert_eq!(status(id).await, wanted);
         }
         assert_eq!(submit(young, None).await.unwrap().outcomes(), [Outcome::Settled]);

@@ -174,6 +174,12 @@ impl History {
                 return Ok(if incomplete { Search::Unsure } else { Search::Absent });
             }
         }
-        Ok(Search::Unsure)
+        // No commit holds block 0, whose time can end a window too.
+        let tip = self.tip();
+        Ok(if tip.height == Height(0) && tip.time > time + ID_LATE_MAX {
+            Search::Absent
+        } else {
+            Search::Unsure
+        })
     }
 }
