@@ -1,6 +1,9 @@
 //! A folder or an S3 bucket, in which objects can be created, read and listed, but never replaced or removed.
 
 use std::collections::BTreeMap;
+use std::fs::DirEntry;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -53,6 +56,26 @@ fn unreachable(reason: impl ToString) -> ArchiveError {
 
 fn name_of(folder: &str, path: &Path) -> String {
     format!("{folder}/{}", path.filename().unwrap_or_default())
+}
+
+/// Those in a folder's archive whose names an archiver could have chosen. The library would fail the whole list for one
+/// name that it cannot take.
+fn files_in(root: &std::path::Path, folder: &str) -> Result<Vec<(String, DirEntry)>, ArchiveError> {
+    require_folder(root)?;
+    let files = match std::fs::read_dir(root.join(folder)) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Vec::new(),
+        files => files.and_then(Iterator::collect).map_err(unreachable)?,
+    };
+    let is_plain = |name: &String| name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '-');
+    Ok(files
+        .into_iter()
+        .filter_map(|file| Some((file.file_name().into_string().ok().filter(is_plain)?, file)))
+        .collect())
+}
+
+/// A disk that has been taken away must not pass for an empty archive.
+fn require_folder(root: &std::path::Path) -> Result<(), ArchiveError> {
+    root.is_dir().then_some(()).ok_or_else(|| unreachable(format!("there is no folder {}", root.display())))
 }
 
 impl Store {
@@ -144,10 +167,7 @@ impl Store {
         name: &str,
         call: impl FnOnce(Arc<dyn ObjectStore>, Path) -> Call,
     ) -> Result<T, ArchiveError> {
-        // A disk that has been taken away must not pass for an empty archive.
-        if let Some(folder) = self.folder.as_ref().filter(|folder| !folder.is_dir()) {
-            return Err(unreachable(format!("there is no folder {}", folder.display())));
-        }
+        self.folder.as_deref().map_or(Ok(()), require_folder)?;
         let path = self.prefix.parts().chain(name.split('/').map(Into::into)).collect();
         let (call, (done, answer)) = (call(self.objects.clone(), path), std::sync::mpsc::channel());
         RUNTIME.as_ref().map_err(unreachable)?.spawn(async move { done.send(call.await).ok() });
@@ -205,15 +225,10 @@ impl Store {
         folder: &str,
         start: String,
     ) -> Result<(Vec<String>, Option<String>), ArchiveError> {
-        // The library would list a folder in no order, and ask for the size of each file.
         if let Some(root) = &self.folder {
-            let files =
-                std::fs::read_dir(root.join(folder)).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
-            let names =
-                files.map_err(unreachable)?.into_iter().filter_map(|its| its.file_name().into_string().ok());
-            let is_plain =
-                |name: &String| name.chars().all(|letter| letter.is_ascii_hexdigit() || letter == '-');
-            let mut names = Vec::from_iter(names.filter(|name| *name > start && is_plain(name)));
+            let mut names = Vec::from_iter(
+                files_in(root, folder)?.into_iter().map(|its| its.0).filter(|name| *name > start),
+            );
             names.sort();
             return Ok((names, None));
         }
@@ -234,7 +249,32 @@ impl Store {
     }
 
     fn list(&self, folder: &str) -> Result<ListResult, ArchiveError> {
-        self.call(folder, async |objects, path| objects.list_with_delimiter(Some(&path)).await)
+        let mut listed =
+            ListResult { common_prefixes: Vec::new(), objects: Vec::new(), extensions: Default::default() };
+        let Some(root) = &self.folder else {
+            return self.call(folder, async |objects, path| objects.list_with_delimiter(Some(&path)).await);
+        };
+        for (name, file) in files_in(root, folder)? {
+            let (location, about) = match std::fs::metadata(file.path()) {
+                Ok(about) => (Path::from(name), about),
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                Err(error) => return Err(unreachable(error)),
+            };
+            if about.is_dir() {
+                listed.common_prefixes.push(location);
+            } else {
+                let (last_modified, e_tag) =
+                    (about.modified().map_err(unreachable)?.into(), Some(about.ino().to_string()));
+                listed.objects.push(ObjectMeta {
+                    location,
+                    last_modified,
+                    size: about.len(),
+                    e_tag,
+                    version: None,
+                });
+            }
+        }
+        Ok(listed)
     }
 
     /// The last name under `folder`, in the order of the alphabet, that `is_wanted`.

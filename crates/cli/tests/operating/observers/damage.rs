@@ -79,15 +79,29 @@ fn lost_snapshots_stop_pruning_but_no_reader() {
 
 #[test]
 fn a_bucket_may_take_over_half_a_minute_for_an_answer_that_keeps_coming() {
-    const LIST: &[u8] = b"<ListBucketResult></ListBucketResult>";
+    let said = audit_of_bucket(b"<ListBucketResult></ListBucketResult>", Duration::from_millis(900));
+    assert!(said.contains("holds no block"), "{said}");
+}
+
+/// A known issue. The library fails the whole list.
+#[test]
+#[should_panic(expected = "Error parsing Path")]
+fn known_bug_one_odd_name_makes_a_bucket_unreadable() {
+    let list = b"<ListBucketResult><CommonPrefixes><Prefix>chain/index/../</Prefix></CommonPrefixes></ListBucketResult>";
+    let said = audit_of_bucket(list, Duration::ZERO);
+    assert!(said.contains("holds no block"), "{said}");
+}
+
+/// What an audit says of a bucket that answers once with this `list`, and pauses before each byte.
+fn audit_of_bucket(list: &'static [u8], pause: Duration) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         let (mut stream, _) = listener.accept()?;
         BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-        write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", LIST.len())?;
-        LIST.chunks(1).try_for_each(|byte| {
-            std::thread::sleep(Duration::from_millis(900));
+        write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", list.len())?;
+        list.chunks(1).try_for_each(|byte| {
+            std::thread::sleep(pause);
             stream.write_all(byte)
         })
     });
@@ -96,8 +110,7 @@ fn a_bucket_may_take_over_half_a_minute_for_an_answer_that_keeps_coming() {
     audit.envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b"), ("AWS_ALLOW_HTTP", "true")]);
     audit.env("AWS_ENDPOINT_URL", endpoint).env("NO_PROXY", "127.0.0.1");
     let output = audit.output().unwrap();
-    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert!(said.contains("holds no block"), "{said}");
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
 }
 
 #[test]

@@ -299,6 +299,15 @@ fn the_loss_of_the_first_snapshot_after_a_gap_stops_pruning() {
     assert!(refusal.to_string().contains("snapshots/lost-8"), "{refusal}");
 }
 
+#[test]
+fn a_file_with_an_odd_name_stops_no_reader() {
+    let (store, _, folder) = whole();
+    for place in ["index", "commits", "commits/000000", "handoffs"] {
+        fs::write(folder.path().join(place).join("a\u{1}b"), "junk").unwrap();
+    }
+    scan(&Archive::open(&store, &genesis()).unwrap().unwrap()).unwrap();
+}
+
 /// A known issue. An archiver goes on from the newest entry.
 #[test]
 #[should_panic(expected = "no archiver can go on")]
