@@ -233,11 +233,34 @@ fn a_loss_keeps_the_orders_that_one_validator_can_prove() {
     assert_eq!(doomed.run("balance 8").done()["key"], key);
 }
 
+/// A validator writes the proof of its first order just after that is final.
+pub fn await_orders(folder: &Folder, validator: u16) {
+    folder.await_status(|_| folder.path(format!("validator-{validator}/orders")).exists());
+}
+
+#[test]
+fn a_loss_keeps_an_order_that_only_an_undone_newcomer_can_prove() {
+    let mut doomed = Doomed::start();
+    crate::members::admit(&mut doomed.net, 4);
+    doomed.net.folder.await_status(|status| status["voters"] == 5);
+    doomed.run("account freeze 0 --member 0").done();
+    await_orders(&doomed.net.folder, 4);
+    doomed.net.processes.kill_all();
+    ALL.iter().for_each(|its| _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))));
+    fs::remove_dir_all(doomed.net.folder.path("validator-4/data")).unwrap();
+    doomed.net.processes.start(ValidatorId(4)).unwrap();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &[0, 1, 2, 3, 4], &json!(1));
+    let proposed = doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
+    assert_eq!(proposed["undone"]["salvage"]["orders"], json!([[0, {"freeze": {"account": 0}}]]));
+}
+
 /// The proofs are gone by the second loss, which goes back to the same backups.
 #[test]
 fn a_second_loss_keeps_what_the_first_has_kept() {
     let mut doomed = Doomed::start();
-    doomed.await_height(&doomed.run("account freeze 4 --member 0").done()["height"]);
+    doomed.run("account freeze 4 --member 0").done();
+    await_orders(&doomed.net.folder, 0);
     doomed.net.processes.kill_all();
     let forget = |doomed: &Doomed, its: u16| {
         _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders")))
@@ -259,7 +282,8 @@ fn a_loss_activates_version_4_only_if_the_members_ask_for_it() {
         [("", FormatVersion::V3, "settled"), ("--activate", FormatVersion::V4, "frozen")]
     {
         let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
-        doomed.await_height(&doomed.run("account freeze 0 --member 0").done()["height"]);
+        doomed.run("account freeze 0 --member 0").done();
+        await_orders(&doomed.net.folder, 0);
         doomed.net.processes.kill_all();
         doomed.restore(&ALL);
         await_stall_from(&doomed.net.folder, &ALL, &json!(1));

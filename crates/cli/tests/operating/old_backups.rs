@@ -90,7 +90,7 @@ fn clients_see_a_kept_post_although_nobody_pays() {
     let net = &mut Net::in_version(FormatVersion::V2, 4, 100);
     let address = switchyard_client::Network::load(&net.folder.path("")).unwrap().validators[0].peer.clone();
     net.folder.run(&format!("member post --address {address} --member 0")).done();
-    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    crate::decisions::await_orders(&net.folder, 0);
     net.processes.kill_all();
     ALL.iter()
         .for_each(|its| std::fs::remove_dir_all(net.folder.path(format!("validator-{its}/data"))).unwrap());

@@ -33,6 +33,8 @@ pub struct Findings {
     signers: Signers,
     /// Of the validators on that chain.
     views: Vec<View>,
+    /// All that answer, also without a seat or from another chain.
+    answering: Vec<ValidatorId>,
     /// Those that answer, and may hold more, but have not proved what they say.
     unproved: Vec<ValidatorId>,
     /// The validators on a chain that was given up.
@@ -106,6 +108,7 @@ impl Findings {
                 linked: Signers::clone(chain.current()),
                 signers,
                 views,
+                answering: answers.iter().map(|answer| answer.view.validator).collect(),
                 unproved,
                 disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
                 strays: strays.into_iter().collect(),

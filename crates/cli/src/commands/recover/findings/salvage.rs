@@ -13,9 +13,8 @@ use super::{Findings, sealed_headers};
 impl Findings {
     /// Asks for the orders that lost blocks may have held.
     pub async fn with_orders(mut self, asker: Asker<'_>) -> Self {
-        let asked = [self.those(|_| true), self.strays.clone()].concat();
         let known = self.newest_lost().unwrap_or(&self.epochs);
-        self.orders = orders::gather(asker, (self.signers.committee(), &asked), known).await;
+        self.orders = orders::gather(asker, (self.signers.committee(), &self.answering), known).await;
         self
     }
 

@@ -25,6 +25,7 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         holder: ValidatorId(0),
         linked: Signers::clone(EpochChain::new(&genesis).current()),
         views,
+        answering: Vec::new(),
         unproved: Vec::new(),
         strays: Vec::new(),
         disputed: Vec::new(),
