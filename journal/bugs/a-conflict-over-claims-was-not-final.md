@@ -10,4 +10,7 @@
 
 **Test.** `a_submission_that_further_claims_can_let_in_is_no_conflict`. The finder's script showed the bug on real processes, and passes now.
 
-**Cost.** Such a call ends as `unknown` at its timeout. It used to end at once.
+**A delay that it caused.** A model that tried the fix found that a `pay` which had lost to a final claim heard so only at its timeout. A `pay` with several payers now reads the claims once if it has waited for 3 s.
+`a_payment_that_has_lost_to_a_waiting_list_hears_so_before_its_timeout` shows it.
+
+**Cost.** An undecided call ends as `unknown` at its timeout. It used to end at once.

@@ -141,7 +141,8 @@ impl Client {
         match client.close_period(since.max(latest.time).next()).await {
             Ok(next) => Ok((next.time, next)),
             // Not every client can have a block made. From version 4 on, none that is to come can have the latest one's time.
-            Err(_) if closes_itself => Ok((latest.time.next(), latest)),
+            // But a liar may have shown only the first block of a proposal, so it takes a header that is proved fresh since.
+            Err(_) if closes_itself => Ok((latest.time.next(), self.latest_header().await?)),
             Err(error) => Err(error),
         }
     }

@@ -118,3 +118,27 @@ fn an_issuer_that_is_named_before_version_4_issues_within_its_timeout() {
         "the search outlasts the timeout"
     );
 }
+
+#[test]
+fn a_payment_that_has_lost_to_a_waiting_list_hears_so_before_its_timeout() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let mut payers = [1, 2].map(AccountId);
+    sort_for_claims("wages", &mut payers);
+    let key = SecretKey::from_seed(&[7; 32]);
+    payers.iter().for_each(|payer| {
+        _ = folder.run(&format!("account rekey {payer} --public-key {}", key.public_key())).done()
+    });
+    folder.with_client(async |client, _| {
+        let claim = Transfer { from: payers[1], to: payers[1], amount: 0, reference: String::new() };
+        for place in [0, FINAL_CLAIM] {
+            client.pay(&key, &Job::new(claim_label("wages", place), [claim.clone()])).await.unwrap();
+        }
+        let (client, job) = (
+            client.with_timeout(2 * PATIENCE),
+            Job::new("wages", [1, 2].map(|payer| line(Operation::Pay, payer))),
+        );
+        let end =
+            tokio::time::timeout(PATIENCE, client.pay(&key, &job)).await.expect("it waits for its timeout");
+        assert!(end.unwrap_err().is_refusal(Cause::Conflict));
+    });
+}

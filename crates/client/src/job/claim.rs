@@ -24,6 +24,8 @@ const GROUP_SIZES: [usize; 3] = [1, 1024, 16_384];
 /// A rival gets this long to finish its claims, and more for each payer that this job has.
 const RIVAL_WAIT_MIN: Duration = Duration::from_secs(5);
 const RIVAL_WAIT_PER_PAYER: Duration = Duration::from_micros(300);
+/// Nearly every payment is final by then.
+const RIVAL_LOOK_DELAY: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 fn claim_of(payer: AccountId) -> Transfer {
@@ -75,12 +77,34 @@ impl Run {
             _ => None,
         };
         let payers = Vec::from_iter(actors.iter().filter_map(payer));
-        if self.has_won
-            && !payers.is_empty()
+        if !payers.is_empty()
             && self.client.shared.chain.has_reached(FormatVersion::V4, self.generation)
+            && (self.has_won || self.has_won_before().await)
         {
             self.claim_place(FINAL_CLAIM, &payers, keys).await.ok();
         }
+    }
+
+    async fn has_won_before(&self) -> bool {
+        let own = job_mark(&self.job.digest);
+        self.queues(&self.payers()).await.map(Vec::from_iter).is_ok_and(|queues| {
+            queues.iter().all(|queue| queue.contains(&Some(own)))
+                && claim_standing(own, queues.into_iter()) == ClaimStanding::Ahead
+        })
+    }
+
+    /// Ends only if a rival has won. The ledger heeds no final claim, so it would keep a job of several payers waiting.
+    pub(super) async fn proved_loss(&self) -> Error {
+        if self.job.actors().len() > 1 {
+            tokio::time::sleep(RIVAL_LOOK_DELAY).await;
+            if let Err(lost @ Error::Refused { cause: Cause::Conflict, .. }) = self.require_no_rival().await
+                && self.client.shared.chain.has_reached(FormatVersion::V4, self.generation)
+                && let Err(lost @ Error::Refused { .. }) = self.unless_begun(Err(lost)).await
+            {
+                return lost;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Fails if the job is new, and another list has claimed its name or a former issuer has used it. It sends nothing.

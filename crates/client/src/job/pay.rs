@@ -49,7 +49,12 @@ impl Client {
         }
         Box::pin(run.require_what_the_ledger_cannot()).await?;
         let mut lane = Lane::new(run.actors.drain(..).enumerate().collect(), signed);
-        if let Err(error) = lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await {
+        let end = tokio::select! {
+            biased;
+            end = lane.pay((self, job, generation), keys, |one| receipt = Some(one)) => end,
+            lost = Box::pin(run.proved_loss()) => return Err(lost),
+        };
+        if let Err(error) = end {
             return Err(Box::pin(run.explain_conflict(error)).await);
         }
         run.actors.extend(lane.actors.into_iter().map(|(_, progress)| progress));
