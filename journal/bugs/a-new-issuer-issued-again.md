@@ -21,6 +21,7 @@
 `an_issuer_that_is_named_in_version_4_searches_no_accounts_that_were_opened_since_the_one_before` failed without that.
 
 **Wrong advice.** In version 4, `submit` passed on the ledger's `overtaken`, which tells its caller to send the rest of the job. Every call now looks up the note, and fails with `used`. `the_ledger_heeds_a_former_issuers_names` failed without that.
+Python's `submit` still turned that into `Unanswered`, with the same advice. It now raises what `pay` does, as `scripts/known-issues/mended/python_submit_under_a_new_issuer.py` shows.
 
 **What is left.** Version 3 kept neither a list of former issuers nor the kind of a line, and pruning removes the blocks that show both. After that, a former issuer's issue and a customer's transfer leave records that nothing can tell apart. Three faults follow, and each has an expected failure:
 

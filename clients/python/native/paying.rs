@@ -110,6 +110,10 @@ pub async fn submit(session: Arc<Session>, submission: Submission) -> Result<Ans
     let Error::Refused { cause: cause @ (Cause::Used | Cause::Overtaken), .. } = error else {
         return Err(error);
     };
+    // A former issuer has used the name, so nothing is left to finish. `pay` raises the same.
+    if cause == Cause::Used && action.lines().any(|line| line.changes_supply()) {
+        return Err(error);
+    }
     if name == Name::of_job(&name.label, &action) {
         let scope = action.scope();
         match Box::pin(session.client.payment(&Job::of(&name.label, action))).await {
