@@ -107,7 +107,8 @@ class Epochs(Orders):
         """Headers lack it, so it comes from the decision that the members have approved."""
         decision = h.next.loss.decision
         if decision not in self.salvages:
-            approved = [x for x in self.decisions if x["base"]["height"] < h.height]
+            earlier = [x for x in self.decisions if h.next.generation not in x["known"]]
+            approved = [x for x in earlier if x["base"]["height"] < h.height]
             approved = [x for x in approved if x["base"]["block"] == h.parent.hex()] or approved
             self.salvages[decision] = approved[-1]["undone"].get("salvage", {}) if approved else {}
         return self.salvages[decision]
