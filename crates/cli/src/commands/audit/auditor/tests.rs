@@ -120,3 +120,17 @@ fn commits_that_are_checked_together_get_their_own_verdicts() {
     broken[1].steps[0].batches.clear();
     assert!(matches!(verdicts(broken, genesis().id())[..], [None, Some(Unsound::BrokenChain)]));
 }
+
+#[test]
+fn only_the_block_that_a_recovery_has_built_on_needs_no_certificate() {
+    let (mut auditor, steps) = (auditor(&[]), steps(&[1, 2]));
+    let unsigned = |steps: &[Step]| {
+        let mut counted = sealed(steps);
+        counted.commit.certificate.signatures.clear();
+        counted
+    };
+    auditor.bases = vec![steps[1].execution.headers[0].hash()];
+    assert!(matches!(auditor.apply(unsigned(&steps[..1])), Err(Flaw::Certificate(_))));
+    auditor.apply(unsigned(&steps)).unwrap();
+    assert_eq!(auditor.newest().height, Height(2));
+}
