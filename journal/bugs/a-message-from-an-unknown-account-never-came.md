@@ -17,4 +17,4 @@ So the payee asks all adapters, and believes those of more members than can lie.
 `a_message_comes_if_more_members_than_can_lie_have_had_its_directory` fails with the program from before. A delivery with unknown accounts now takes up to two seconds to refuse.
 
 **What is left.** With fewer witnesses, an honest payer looks like one that lies. The expected failures `a_message_comes_to_an_account_that_its_payee_has_never_listed` and `a_message_comes_from_a_bic_that_its_payee_has_never_listed` show it.
-If neither account is known, nobody is asked for the message, and the paying bank must send it again.
+If neither account is known, only a marked line is asked for, as `scripts/known-issues/mended/iso_message_between_two_new_accounts.py` shows. For a line of 0.7.0, the paying bank must send the message again.

@@ -23,6 +23,7 @@ use crate::books::booked::Booked;
 use crate::config::{DAY, HISTORY_DAYS};
 use crate::http::Holder;
 use crate::paying::claims::Subject;
+use crate::paying::mark;
 use crate::problem::{Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -71,12 +72,14 @@ impl Adapter {
                 for booked in lines {
                     let (from, to) = (booked.line.transfer.from, booked.line.transfer.to);
                     if needs_letter(&booked)
-                        && (banks.contains_key(&to) || banks.contains_key(&from))
+                        && (banks.contains_key(&to)
+                            || banks.contains_key(&from)
+                            || mark::is_marked(&booked.id.0))
                         && self.is_members(to).await?
                         && !inbox.has(&booked)?
                     {
                         // An account that no directory here has had may have been a bank's.
-                        let queues = match banks.contains_key(&to) {
+                        let queues = match banks.contains_key(&to) || !banks.contains_key(&from) {
                             true => self.queues_for(from, &mut members).await?,
                             false => vec![Queue::Beside(from)],
                         };

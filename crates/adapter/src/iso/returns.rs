@@ -57,7 +57,7 @@ impl Adapter {
             |it: &Booked| it.is_payment() && it.outcome.is_success() && !it.line.detail.is_return;
         let is_likely = |it: &Booked| is_original(it) && are_banks(Party::of(&it.line.transfer));
         let is_possible = |it: &Booked| is_original(it) && it.has_message() && !is_likely(it);
-        let mut is_doubtful = false;
+        let (mut is_doubtful, mut fitting) = (false, Vec::new());
         for identity in instruction.identities(directory) {
             let tag = identity.original.expect("it is a return");
             // Strangers' lines must not crowd out the likely ones.
@@ -76,12 +76,23 @@ impl Adapter {
                 if are_banks([from, to])
                     && (ids.uetr.is_some() || ids.fit(directory, payee, &evidence.booked.line, message))
                 {
-                    return Ok((identity, [from.account, to.account]));
+                    // A branch and its head office may have used one `TxId` before they became one bank.
+                    let found = (identity, [from.account, to.account]);
+                    if ids.uetr.is_some() || message.is_some_and(|its| its.payer == *payee) {
+                        return Ok(found);
+                    }
+                    fitting.push(found);
+                    continue;
                 }
                 let may_be =
                     |party: Party, bank| party.is(directory, bank) || !directory.lists(party.account);
                 is_doubtful |= from.present.is_none() && may_be(from, payee) && may_be(to, payer);
             }
+        }
+        if let Some(&first) = fitting.first() {
+            let is_clear = fitting.iter().all(|(identity, _)| *identity == first.0);
+            require!(is_clear, Unknown, "several payments have these ids. Name the bank as its payment did");
+            return Ok(first);
         }
         require!(
             !is_doubtful,

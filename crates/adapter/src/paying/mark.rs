@@ -52,7 +52,8 @@ pub fn lacks_uetr(SubmissionId(id): SubmissionId) -> bool {
     is_marked(&id) && id[6] & LACKS_UETR != 0
 }
 
-fn is_marked(id: &[u8; 16]) -> bool {
+/// Whether its signer says that its lines pay ISO 20022 messages.
+pub fn is_marked(id: &[u8; 16]) -> bool {
     id[6] & 0xf8 == VERSION
 }
 
