@@ -10,4 +10,4 @@
 
 **Test.** `a_late_validator_remembers_that_its_checkpoint_was_given_up`, for the peer's notice. It failed with the fix taken out. No test covers the early decision.
 
-**What is left.** By reading, a loss that also undoes most operator keys still needs the new checkpoint at each validator, since the later keys' approvals are not stored.
+**What is left.** A loss that also undoes most operator keys needs the later keys' approvals, which validators [now store and show](a-running-client-after-undone-keys.md). Only a running client's use of them has a test. If the decision's drafter knew nothing of those keys, each validator still needs the new checkpoint.

@@ -12,4 +12,4 @@
 
 **Cost.** A few reads for each such account.
 
-**What is left.** Once those receipts are pruned, only the founding issuer and the same lines are recognised. Anybody could otherwise block a name.
+**What was left.** Once those receipts were pruned, only the founding issuer and the same lines were recognised. [A later fix](a-new-issuer-issued-again.md) counts every pruned settlement from before version 4, and says what remains.

@@ -10,4 +10,4 @@
 
 **Test.** `an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_most_keys`. It failed with the fix taken out.
 
-**What is left.** By reading, the bug stays if the loss undoes most operator keys too, since the later keys' approvals are not stored.
+**What is left.** A loss that undoes most operator keys too needs the later keys' approvals, which validators [now store and show](a-running-client-after-undone-keys.md). Only a running client's use of them has a test. The bug stays if the decision's drafter knew nothing of those keys.

@@ -19,5 +19,5 @@ to fail with the program of 0.7.0 in the place of the new one.
 
 ## What it costs, and what is left
 
-A new payment cannot be dated back beyond the index. A repeat with a new date still pays again once its key is forgotten, since no bounded
-store remembers every key.
+A new payment cannot be dated back beyond the index. A repeat with a new date still paid again once its key was forgotten, until the adapter came to
+[keep its keys for good](an-adapter-paid-a-forgotten-key-again.md). Only a `TxId` without a UETR still becomes free, on purpose.
