@@ -10,4 +10,4 @@
 
 **Test.** `a_withdrawn_client_stays_out_after_a_loss`. A run against release 0.7.0 failed.
 
-**What is left.** A new machine has no such file. Before version 4, renewed certificates, addresses and the validators' own certificates still go back. From then on, [a loss keeps the posted records](a-loss-gave-authority-back.md).
+**What is left.** A new machine has no such file. Before version 4, renewed certificates, addresses and the validators' own certificates still go back. From then on, [a loss keeps the posted records](a-loss-gave-authority-back.md) of which a validator has the proof.

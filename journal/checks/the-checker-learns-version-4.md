@@ -16,7 +16,9 @@ P15 does not cover such a block, and [the fix for long commits](../bugs/receipts
 It passed about 30 times in a row at load averages of 80 to 480 on 32 cores, and then failed once. The product had gained the `final claim`, which the model did not know. A new rule of the ledger needs the same rule in `model/`.
 It took 50 to 60 s at best, up to 182 s beside large drills, and 290 s when it was also held to two cores.
 
-## What the manual leaves out
+## What the manual left out
+
+These gaps have [since been filled](the-manual-beside-the-promises-of-0-7.md).
 
 - The table of outcomes lacks `lapsed` for a join.
 - A second claim binds nobody at a payer that has no first one.
