@@ -22,17 +22,14 @@ use crate::line::TRICKLE_MAX;
 use crate::link::Link;
 use crate::setback::Setback;
 use crate::trail::{Last, Service, Trail};
+use crate::turn::Turn;
 use crate::{Bookmark, Client, Error, FinalBlock, now};
 
 /// A quiet stream may be an idle network, or a validator that is frozen or holds blocks back.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const REOPEN_PAUSE: Duration = Duration::from_millis(100);
-/// A turn ends once a stream has kept the follower waiting this long, beyond what a slow line would explain. It ends
-/// after [`TRICKLE_MAX`] in any case.
-const IDLING_MAX: Duration = Duration::from_secs(2);
 /// A line that is full brings bytes this often.
 const BUSY_LINE_GAP_MAX: Duration = Duration::from_millis(100);
-const SLOW_LINE_BYTES_PER_SECOND: f64 = 16_000.0;
 /// The wait for a block that is no older is the network's doing, and not its source's.
 const NEW_BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
 /// A run takes no further block once it has this many bytes. That is several seconds of a busy chain.
@@ -63,15 +60,10 @@ struct Source {
     /// Taken off the stream, and not checked yet.
     arrived: VecDeque<BlockReply>,
     /// For the blocks since it last sent a new one.
-    waited: Duration,
-    idled: Duration,
+    turn: Turn,
 }
 
 impl Source {
-    fn has_turn(&self) -> bool {
-        self.idled < IDLING_MAX && self.waited < TRICKLE_MAX
-    }
-
     /// Takes in blocks while it waits for `other`. As long as it has room for more, that counts as waiting for this source.
     async fn read_ahead<T>(&mut self, other: impl Future<Output = T>) -> T {
         let (began, mut other, mut bytes) = (Instant::now(), pin!(other), 0);
@@ -88,16 +80,11 @@ impl Source {
                 break None;
             }
         };
-        self.count_wait(began.elapsed(), bytes);
+        self.turn.count_wait(began.elapsed(), bytes);
         match done {
             Some(done) => done,
             None => other.await,
         }
-    }
-
-    fn count_wait(&mut self, waited: Duration, bytes: usize) {
-        let explained = Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_SECOND);
-        (self.waited, self.idled) = (self.waited + waited, self.idled + waited.saturating_sub(explained));
     }
 
     /// None if the stream stays quiet.
@@ -127,8 +114,8 @@ impl Source {
         Some(received.map(|(block, bytes)| {
             let made = block.block.header.time;
             match (now() - made).max(made - now()) <= NEW_BLOCK_AGE_MAX {
-                true => (self.waited, self.idled) = Default::default(),
-                false => self.count_wait(waited, bytes),
+                true => self.turn = Turn::default(),
+                false => self.turn.count_wait(waited, bytes),
             }
             block
         }))
@@ -226,7 +213,7 @@ impl Follower {
                 run.push((block, bookmark));
             }
             self.next_height = Height(self.next_height.0 + run.len() as u64);
-            (self.trail, self.source) = (trail, source.filter(Source::has_turn));
+            (self.trail, self.source) = (trail, source.filter(|source| source.turn.goes_on()));
             return Ok(run);
         }
     }
@@ -278,8 +265,8 @@ impl Follower {
                     ..Span::default()
                 }))
                 .await?;
-            let (arrived, waited, idled) = Default::default();
-            Ok(Source { link, blocks: blocks.into_inner(), arrived, waited, idled })
+            let (arrived, turn) = Default::default();
+            Ok(Source { link, blocks: blocks.into_inner(), arrived, turn })
         };
         let mut source = self.client.read(Some(first), open).await?;
         if self.client.is_observer(source.link.validator) {

@@ -85,6 +85,7 @@ mod submit;
 mod switch;
 mod tls;
 mod trail;
+mod turn;
 mod unsent;
 mod witness;
 mod word;

@@ -20,6 +20,7 @@ use crate::link::Link;
 use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
 use crate::standing::Asking;
+use crate::turn::Turn;
 use crate::witness::Words;
 use crate::{Cause, Client, Confirmation, Error, Holder, Movement};
 
@@ -211,7 +212,7 @@ impl Client {
             return Err(Error::Unavailable { detail });
         }
         // An observer that drips would be asked for every page, and a validator only by chance, so that gets one turn.
-        let has_turn = source.opened.elapsed() < TRICKLE_MAX;
+        let has_turn = source.turn.goes_on();
         if (self.is_observer(validator) || !has_turn) && next <= last && transfers < PAGE_TRANSFERS_MAX {
             failed.lock().insert(validator);
         }
@@ -269,7 +270,7 @@ struct Source {
     link: Arc<Link>,
     stream: Streaming<Movements>,
     last: Height,
-    opened: Instant,
+    turn: Turn,
     /// What it has sent and no page has taken yet.
     unread: Option<(Height, Vec<Confirmation>)>,
 }
@@ -290,7 +291,7 @@ async fn open(link: Arc<Link>, holder: Holder, first: Height, last: Height) -> R
         .follow_movements(checked_by_client(request(holder, first, last)))
         .await?
         .into_inner();
-    Ok(Source { link, stream, last, opened: Instant::now(), unread: None })
+    Ok(Source { link, stream, last, turn: Turn::default(), unread: None })
 }
 
 /// As `open`, but it waits until the source has shown that it holds the `first` block.
@@ -310,13 +311,16 @@ async fn open_serving(
 
 /// The height that the stream has reached, and the entries that it shows in that block.
 async fn receive(
-    Source { link, stream, unread, .. }: &mut Source,
+    Source { link, stream, unread, turn, .. }: &mut Source,
     wanted: RangeInclusive<Height>,
 ) -> Result<(Height, Vec<Confirmation>), Setback> {
     if let Some(unread) = unread.take() {
         return Ok(unread);
     }
+    let asked_at = Instant::now();
     let reply = stream.message().await?.ok_or_else(|| Setback::unreachable("it ended the stream"))?;
+    let bytes = reply.inclusions.iter().chain([&reply.finality]).map(|part| part.len()).sum();
+    turn.count_wait(asked_at.elapsed(), bytes);
     let height = Height(reply.height);
     if reply.inclusions.is_empty() {
         return Ok((height.min(*wanted.end()), Vec::new()));

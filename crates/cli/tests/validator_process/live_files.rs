@@ -170,11 +170,8 @@ fn a_reader_reads_but_does_not_pay_and_its_authoritys_expiry_is_announced() {
 
     let (code, text) = validator.run("transfer --from 0 --to 1 --amount 5");
     assert!(code != Some(0) && text.contains("read_only"), "{text}");
-    validator.await_output(
-        "statement --member 0 --since 2020-01-01 --until now --timeout 1",
-        3,
-        "may only read",
-    );
+    // Its statement needs no block to close the period, and makes none.
+    validator.await_output("statement --member 0 --since 2020-01-01 --until now --timeout 1", 0, "");
     assert_eq!(validator.run("balance 0"), before);
 
     for file in ["`api_tls.reader_authority`", "client.pem"] {

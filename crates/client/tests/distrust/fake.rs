@@ -118,6 +118,7 @@ pub struct Fake {
     submissions: Mutex<usize>,
     reads: Mutex<usize>,
     closings: Mutex<usize>,
+    drips: Mutex<usize>,
     always_attests: Mutex<bool>,
     first_nonce: OnceLock<Nonce>,
     all: Arc<OnceLock<Vec<Weak<Fake>>>>,
@@ -153,6 +154,7 @@ impl Fakes {
                 submissions: Mutex::new(0),
                 reads: Mutex::new(0),
                 closings: Mutex::new(0),
+                drips: Mutex::new(0),
                 always_attests: Mutex::new(false),
                 first_nonce: OnceLock::new(),
                 all: all.clone(),
@@ -190,6 +192,11 @@ impl Fakes {
 
     pub fn reads_of(&self, validator: usize) -> usize {
         *self.validators[validator].reads.lock()
+    }
+
+    /// The most movements that the validator has dripped into one stream.
+    pub fn drips_of(&self, validator: usize) -> usize {
+        *self.validators[validator].drips.lock()
     }
 
     pub fn were_asked_to_close(&self) -> bool {
@@ -734,8 +741,13 @@ impl Validator for Service {
         };
         let replies: Vec<_> = self.0.movement_heights(request, conduct).map(reply).map(Ok).collect();
         if conduct == Conduct::Drips {
-            let late = |reply| tokio::time::sleep(Duration::from_millis(400)).map(|()| reply);
-            return Ok(Response::new(stream::iter(replies).then(late).boxed()));
+            let fake = self.0.clone();
+            let late = move |(sent, reply)| {
+                let mut most = fake.drips.lock();
+                *most = most.max(sent + 1);
+                tokio::time::sleep(Duration::from_millis(400)).map(|()| reply)
+            };
+            return Ok(Response::new(stream::iter(replies).enumerate().then(late).boxed()));
         }
         Ok(Response::new(stream::iter(replies).boxed()))
     }

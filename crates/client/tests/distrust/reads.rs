@@ -168,6 +168,24 @@ async fn a_follower_leaves_a_validator_that_drips_true_blocks() {
 }
 
 #[tokio::test]
+async fn a_read_of_movements_leaves_a_validator_that_drips_true_ones() {
+    const BLOCKS: u64 = 60;
+    let net = Fakes::start(&[Drips]);
+    for _ in 0..BLOCKS {
+        let payment = net.payment(1, None);
+        net.chain.lock().order(payment).unwrap();
+    }
+    // Each read draws its source.
+    while net.drips_of(0) == 0 {
+        let mut count = 0;
+        let span = Height(1)..=Height(BLOCKS);
+        net.client.movements(Holder::Account(PAYER), span, |_| count += 1).await.unwrap();
+        assert_eq!(count, BLOCKS);
+    }
+    assert!(net.drips_of(0) < 40, "the liar has dripped {} movements", net.drips_of(0));
+}
+
+#[tokio::test]
 async fn sources_that_waste_the_whole_timeout_do_not_end_a_read_of_movements() {
     let net = three_blocks(&[Withholds; LIARS_MAX]);
     // A source may be silent for longer than this. Each read draws its own.
