@@ -22,4 +22,22 @@ The first form of this fix stalled when two slow validators and then a right one
 The validators hear the same whichever day it is. So either promise 4 is broken on Tuesday, or S3 on Monday. We chose the wait, which one more right clock ends. Release 0.7.0 paid.
 `known_bug_payments_wait_while_only_a_minority_of_clocks_is_past_a_deadline` shows it. Among four validators it cannot happen while most of a quorum's clocks are right. Among 49 it takes over 24 validators that are down or slow.
 
-**What a minority can still do.** It can move block time by the 10 s within which clocks count as agreeing. And if slow clocks are most of those that run, block time is as late as they are. A hold can then be accepted in a block that is dated before its deadline, but made after it.
+**Bugs of this fix.** A model found [two needless stalls, a silent one and another early expiry](deadlines-were-judged-by-the-wrong-time.md).
+
+## What remains
+
+A minority can move block time by the 10 s within which clocks count as agreeing. A model showed the next two cases on real validators, and release 0.7.0 has both.
+
+**A late accept.** After an outage of seven, three clocks and the payee say Monday, two say Tuesday, and two are silent. A hold ends on Monday night. The accept settles in a block of Monday, although it is Tuesday.
+The validators hear the same if it is Monday and two clocks are fast. Most of the quorum's clocks are then right, so promise 4 has the accept settle, and S3 forbids a block of Tuesday. A rule that waits here breaks promise 4 on Monday.
+Commit d80ff5ed tried that, and was undone for it. The expected failure is `known_bug_slow_clocks_that_are_most_of_a_bare_quorum_let_a_hold_be_accepted_late`.
+
+**A hold that is placed after the leap.** No hold is open. Three clocks are 40 s ahead of two, and two are silent. If the three are right, promise 4 has their payers' payments settle, so block time must follow them.
+A payer whose clock agrees with the two then places a hold until 60 s from its own time, which is 20 s of block time. If the three are fast, the hold must last for 60 s.
+If they are right, every payment after 20 s needs a block that ends it. The validators hear the same in both cases, so one of promise 4 and S3 must break.
+Here we chose to pay. Waiting is what let one new hold stop a paying network, and it would only halve the error, since block time creeps on.
+The expected failure is `known_bug_a_fast_minority_cuts_short_a_hold_that_is_placed_while_it_dates_the_blocks`.
+
+**A restart after the leap.** Block time may follow a fast minority while every deadline is far off. If the validators then restart, they count the open deadlines from the newest block, and those end early unless more right clocks return.
+They hear the same as after an outage from which two return with slow clocks, which the newest block refutes. Only a stored record of the earlier time could tell the two apart, and we have not added one.
+The expected failure is `known_bug_a_restart_forgets_that_a_fast_minority_has_dated_the_blocks`.

@@ -11,6 +11,7 @@
 //!
 //! While some validators are down, the median may be a minority's. So each validator also keeps the time that half of all
 //! members' clocks have *reached*. It holds to that, whatever a payer says, if the median could end a hold or deal sooner.
+//! A deadline is never judged by an earlier time than that of the block which set it, running on from then.
 //!
 //! If block time gets ahead all the same, it runs slowly until the clocks have caught up. It must not stand, since ids
 //! expire and epochs end by it.
@@ -20,6 +21,7 @@ use std::time::Duration;
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
+use super::deadlines::Deadlines;
 use super::ranked;
 use crate::tuning::{
     CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, CREEP_ALLOWED, CREEP_PROPOSED,
@@ -81,8 +83,8 @@ pub struct Clock {
     is_vouched: bool,
     stage: Stage,
     newest_block: Timestamp,
-    /// The first deadline of the holds and deals that are open after that block.
-    due: Option<Timestamp>,
+    /// Of the holds and deals that are open after that block.
+    deadlines: Deadlines,
     /// When the last block came that followed a pause.
     resumed: Time,
     /// What this validator proposes while block time is ahead, and the most that it votes for.
@@ -101,7 +103,7 @@ pub fn time_at(now: Time, offset_us: i64) -> Timestamp {
     Timestamp(now.0.saturating_add_signed(offset_us))
 }
 
-fn is_past(from: i64, to: i64, span: Duration) -> bool {
+pub(super) fn is_past(from: i64, to: i64, span: Duration) -> bool {
     to.saturating_sub(from) > span.as_micros() as i64
 }
 
@@ -117,7 +119,7 @@ impl Clock {
             is_vouched: false,
             stage,
             newest_block,
-            due: None,
+            deadlines: Deadlines::default(),
             resumed: now,
             proposed,
             allowed,
@@ -130,19 +132,26 @@ impl Clock {
         !matches!(self.stage, Stage::Alone)
     }
 
-    /// Whether only a minority speaks for the median, and a block of that time could bring a deadline forward. It would
-    /// also do so if block time then crept past the deadline before the real time had caught up.
-    fn lacks_clocks(&self) -> bool {
-        let lead = self.median.saturating_sub(self.reached) as f64;
-        let caught_up = self.reached.saturating_add((lead / (1.0 - CREEP_ALLOWED.speed)) as i64);
-        self.is_known()
-            && is_past(self.reached, self.median, CLOCK_LEAP_MAX)
-            && self.due.is_some_and(|due| offset_us(due, self.updated) < caught_up)
+    /// The time to hold to, if only a minority speaks for the median, and a block of that time could bring a deadline
+    /// forward. It would also do so if block time then crept past the deadline before the real time had caught up.
+    fn limit(&self) -> Option<i64> {
+        let limits = self.deadlines.iter().filter_map(|deadline| {
+            let sure = deadline.counted_from.max(self.reached);
+            let lead = self.median.saturating_sub(sure) as f64;
+            let caught_up = sure.saturating_add((lead / (1.0 - CREEP_ALLOWED.speed)) as i64);
+            let is_near = offset_us(deadline.time, self.updated) < caught_up;
+            (is_near && is_past(sure, self.median, CLOCK_LEAP_MAX)).then_some(sure)
+        });
+        limits.min().filter(|_| self.is_known())
     }
 
-    /// Whether submissions wait until more members' clocks agree.
+    fn lacks_clocks(&self) -> bool {
+        self.limit().is_some()
+    }
+
+    /// Whether a payer whose clock shows the median waits until more members' clocks agree.
     pub fn awaits_clocks(&self, now: Time) -> bool {
-        self.lacks_clocks() && self.doubts(now, self.block_time(now))
+        self.lacks_clocks() && self.wall_time(now) - self.block_time(now) > TIME_BEHIND_MAX
     }
 
     fn held(&self) -> i64 {
@@ -152,7 +161,7 @@ impl Clock {
             } => dissent.min(self.trusted),
             _ => self.trusted,
         };
-        if self.lacks_clocks() { held.min(self.reached) } else { held }
+        self.limit().map_or(held, |limit| held.min(limit))
     }
 
     fn is_holding(&self) -> bool {
@@ -208,7 +217,7 @@ impl Clock {
     /// Voters allow a leap that they would not make themselves, since only the leader may have seen what bears it out.
     pub fn is_ahead(&self, now: Time, time: Timestamp) -> bool {
         let crept = self.allowed.time(now, self.newest_block) + TIME_STEP_MAX;
-        let latest = time_at(now, if self.lacks_clocks() { self.reached } else { self.median });
+        let latest = time_at(now, self.limit().unwrap_or(self.median));
         time > crept.max(latest + TIME_AHEAD_MAX)
     }
 
@@ -346,7 +355,7 @@ impl Clock {
         let dissents = |given: &i64| is_past(*given, self.median.min(self.trusted), CLOCK_DISSENT_MIN);
         let starting = readings.iter().filter(|reading| reading.trusted.is_none());
         *dissent = match trusted().filter(dissents).min() {
-            Some(earlier) if self.due.is_none() => Some(Dissent::Heeded(earlier)),
+            Some(earlier) if self.deadlines.is_empty() => Some(Dissent::Heeded(earlier)),
             Some(earlier) => Some(Dissent::Doubted(earlier)),
             None => starting
                 .map(|reading| reading.wall)
@@ -358,19 +367,25 @@ impl Clock {
     }
 
     pub fn note_block(&mut self, now: Time, newest: &Header) {
-        let time = newest.time;
-        if self.is_known() && self.due.is_none() {
-            self.reached = self.reached.max(offset_us(time, now));
+        let (time, shown) = (newest.time, offset_us(newest.time, now));
+        if self.is_known() && self.deadlines.is_empty() {
+            self.reached = self.reached.max(shown);
         }
-        (self.refusing_since, self.due) = (None, newest.due());
+        // Block time creeps, and this block may have set a deadline. What earlier blocks showed must not outrun it.
+        if self.is_known() && is_past(self.median, shown, TIME_AHEAD_MAX) {
+            self.reached = self.reached.min(shown);
+            self.deadlines.count_from_at_most(shown);
+        }
+        self.deadlines.note_block(newest.due(), shown);
+        self.refusing_since = None;
         if time - self.newest_block > PAUSE_MIN {
             self.resumed = now;
         }
         let before = std::mem::replace(&mut self.newest_block, time);
         self.proposed.note_block(now, [before, time]);
         self.allowed.note_block(now, [before, time]);
-        if is_past(self.trusted, offset_us(time, now), CLOCK_LEAP_MAX) {
-            self.trusted = offset_us(time, now);
+        if is_past(self.trusted, shown, CLOCK_LEAP_MAX) {
+            self.trusted = shown;
         }
     }
 }

@@ -218,6 +218,134 @@ fn nor_does_a_hold_that_is_placed_after_such_a_start() {
     });
 }
 
+#[test]
+fn nor_does_one_that_is_placed_beside_an_older_hold_and_ends_on_an_idle_network() {
+    on_every_protocol(7, |cluster| {
+        place_hold(cluster, seconds(30 * 86_400));
+        go_down_for_ten_minutes(cluster);
+        let running = come_back_with(cluster, &[0, 0, 0, -3600, -3600]);
+        place_hold(cluster, seconds(30));
+        cluster.run_for(seconds(15));
+        all_settle(cluster, &running);
+        cluster.expect("it expires", seconds(16), |cluster| cluster.witness.books.held() == 1);
+        all_settle(cluster, &running);
+    });
+}
+
+#[test]
+fn nor_do_slow_clocks_that_the_newest_block_refutes() {
+    on_every_protocol(7, |cluster| {
+        place_hold(cluster, seconds(86_400));
+        go_down_for_ten_minutes(cluster);
+        come_back_with(cluster, &[0; 7]);
+        all_settle(cluster, &cluster.everyone());
+        cluster.run_for(seconds(5));
+        let running = come_back_with(cluster, &[0, 0, 0, -86_400, -86_400]);
+        all_settle(cluster, &running);
+    });
+}
+
+/// Three of seven start so many seconds fast beside two that are right, and a payer moves block time.
+fn follow_a_fast_minority(cluster: &mut Cluster, skew: i64) {
+    come_back_with(cluster, &[skew, skew, skew, 0, 0]);
+    cluster.run_for(seconds(3));
+    submit_dated(cluster, skew * 1_000_000);
+    cluster.run_for(seconds(2));
+    assert!(cluster.newest().time > cluster.true_wall_clock() + seconds(10));
+}
+
+#[test]
+fn a_fast_minority_that_has_moved_block_time_before_cuts_no_later_hold_short() {
+    on_every_protocol(7, |cluster| {
+        follow_a_fast_minority(cluster, 600);
+        restart(cluster, &[5, 6]);
+        cluster.run_for(seconds(45));
+        place_hold(cluster, seconds(20));
+        [5, 6].into_iter().for_each(|machine| cluster.kill(machine));
+        cluster.run_for(seconds(17));
+        assert_eq!(cluster.witness.books.held(), 1, "the hold has expired early");
+        cluster.expect("it expires", seconds(6), |cluster| cluster.witness.books.held() == 0);
+    });
+}
+
+/// The older deadline is far off when block time leaps, and the newer one then hides it.
+#[test]
+fn blocks_that_a_fast_minority_has_dated_cut_no_older_hold_short() {
+    run(Setup::new("panel", 7), |cluster| {
+        place_hold(cluster, seconds(120));
+        let deadline = cluster.newest().due().unwrap();
+        follow_a_fast_minority(cluster, 25);
+        let until = Timestamp(deadline.0 - 1_000_000);
+        send(cluster, cluster.true_wall_clock() + seconds(25), Operation::Hold { until });
+        cluster.expect("it is placed", SOON, |cluster| cluster.witness.books.held() == 2);
+        while cluster.true_wall_clock() + seconds(6) < deadline {
+            submit_dated(cluster, 25_000_000);
+            cluster.run_for(seconds(4));
+        }
+        assert_ne!(cluster.witness.books.held(), 0, "the hold has expired early");
+    });
+}
+
+#[test]
+fn a_wait_is_also_shown_if_the_clocks_were_set_after_the_start() {
+    on_every_protocol(7, |cluster| {
+        place_hold(cluster, seconds(1800));
+        go_down_for_ten_minutes(cluster);
+        let running = come_back_with(cluster, &[-600; 5]);
+        cluster.run_for(seconds(18));
+        (0..3).for_each(|machine| cluster.skew_clock(machine, 0));
+        cluster.run_for(seconds(3));
+        assert!(running.iter().all(|&machine| cluster.status(machine).unwrap().awaits_clocks));
+        cluster.skew_clock(3, 0);
+        cluster.run_for(seconds(3));
+        assert!(!cluster.status(0).unwrap().awaits_clocks);
+        all_settle(cluster, &running);
+    });
+}
+
+/// The validators hear the same if the three are right, and the payer is slow like the other two.
+#[test]
+#[should_panic(expected = "the hold has expired early")]
+fn known_bug_a_fast_minority_cuts_short_a_hold_that_is_placed_while_it_dates_the_blocks() {
+    run(Setup::new("panel", 7), |cluster| {
+        come_back_with(cluster, &[40, 40, 40, 0, 0]);
+        cluster.run_for(seconds(3));
+        place_hold(cluster, seconds(60));
+        cluster.run_for(seconds(45));
+        assert_eq!(cluster.witness.books.held(), 1, "the hold has expired early");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the hold has expired early")]
+fn known_bug_a_restart_forgets_that_a_fast_minority_has_dated_the_blocks() {
+    run(Setup::new("panel", 7), |cluster| {
+        place_hold(cluster, seconds(120));
+        let deadline = cluster.newest().due().unwrap();
+        follow_a_fast_minority(cluster, 25);
+        cluster.run_for(seconds(5));
+        come_back_with(cluster, &[25, 25, 25, 0, 0]);
+        cluster.run_for(deadline - cluster.true_wall_clock() - seconds(12));
+        assert_eq!(cluster.witness.books.held(), 1, "the hold has expired early");
+    });
+}
+
+/// The validators hear the same after a short outage, if the three are right and the other two are fast.
+#[test]
+#[should_panic(expected = "the hold was accepted")]
+fn known_bug_slow_clocks_that_are_most_of_a_bare_quorum_let_a_hold_be_accepted_late() {
+    run(Setup::new("panel", 7), |cluster| {
+        let accept = place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        come_back_with(cluster, &[-600, -600, -600, 0, 0]);
+        send(cluster, Timestamp(cluster.true_wall_clock().0 - 600_000_000), accept);
+        cluster.run_for(seconds(20));
+        restart(cluster, &[5, 6]);
+        cluster.expect("the hold ends", seconds(30), |cluster| cluster.witness.books.held() == 0);
+        assert!(cluster.witness.books.has_seen(Outcome::Released), "the hold was accepted");
+    });
+}
+
 /// The validators hear just what they hear in `a_fast_minority_and_one_fast_payer_expire_no_hold`.
 #[test]
 #[should_panic(expected = "expected that it is paid")]
