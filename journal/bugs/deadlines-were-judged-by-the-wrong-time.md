@@ -31,4 +31,7 @@ On an idle network the median leaves such a floor behind, so payments would stop
 The validators cannot tell which it is, so `status` and `/readyz` report the wait in both cases, even though payers with the earlier time are served.
 
 A header gives only the first deadline, so a hold that ends after an older one is judged like that one, and payments can wait near its end.
-Trusting the blocks also leaves [two ways to an early expiry](a-fast-minority-and-one-fast-payer.md#what-remains), which the earlier rule had narrowed by stalling.
+
+Trusting the newest block at a start reopens [one way to an early expiry](a-fast-minority-and-one-fast-payer.md#what-remains), which the earlier rule had closed by the second case's stall.
+We kept the fix, since that stall was worse. It stopped all payments after two dead batteries, while the expiry needs a fast minority that is most of those running both before a restart and at the deadline.
+Likewise, a hold that is placed after a leap is no longer guarded by an older one.
