@@ -14,7 +14,6 @@ use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::time::{Duration, Instant};
 
-use super::pause::paused;
 use super::{Job, Run, Verdict};
 use crate::{Error, Keys};
 
@@ -62,11 +61,11 @@ impl Run {
 
     /// Claims pass a pause, and would bind the name of a list that cannot be paid yet. Before version 4 they do not pass.
     async fn require_a_running_payer(&self) -> Result<(), Error> {
-        let sets = self.paused_sets().await;
+        let (sets, Some(paused)) = self.paused_sets().await else { return Ok(()) };
         let are_others_free = self.client.shared.chain.has_reached(FormatVersion::V4, self.generation);
-        match sets.is_empty() || are_others_free && sets.len() < self.job.independent_actors().len() {
+        match are_others_free && sets.len() < self.job.independent_actors().len() {
             true => Ok(()),
-            false => Err(self.unclaimed(paused())),
+            false => Err(self.unclaimed(paused)),
         }
     }
 

@@ -8,17 +8,22 @@ use switchyard_types::*;
 use super::{Run, line_at};
 use crate::{Error, Proofs};
 
-pub(super) fn paused() -> Error {
-    let detail = "its currency has been paused since a loss, until the issuer resumes it".into();
+fn paused(account: &AccountId) -> Error {
+    let detail = format!(
+        "the currency of account {account} has been paused since a loss, until the issuer resumes it"
+    );
     Error::Refused { cause: Cause::Paused, detail }
 }
 
 impl Run {
-    /// The sets of actors with a line left that a pause stops. If that cannot be read, the ledger still stops them.
-    pub(super) async fn paused_sets(&self) -> BTreeSet<Vec<usize>> {
-        let Ok(accounts) = Box::pin(self.paused_accounts()).await else { return BTreeSet::new() };
+    /// The sets of actors with a line left that a pause stops, and an error that names one of their accounts. If that cannot
+    /// be read, the ledger still stops them.
+    pub(super) async fn paused_sets(&self) -> (BTreeSet<Vec<usize>>, Option<Error>) {
+        let accounts = Box::pin(self.paused_accounts()).await.unwrap_or_default();
         let is_paused = |actor: &usize| matches!(self.job.list.actors[*actor].scope, Scope::Account(its) if accounts.contains(&its));
-        self.unfinished_sets().filter(|set| set.iter().any(is_paused)).collect()
+        let sets = BTreeSet::from_iter(self.unfinished_sets().filter(|set| set.iter().any(is_paused)));
+        let error = accounts.first().filter(|_| !sets.is_empty()).map(paused);
+        (sets, error)
     }
 
     async fn paused_accounts(&self) -> Result<BTreeSet<AccountId>, Error> {

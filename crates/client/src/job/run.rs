@@ -11,7 +11,6 @@ use tokio::task::JoinSet;
 
 use super::call::Signed;
 use super::lane::{Bar, Lane, Progress};
-use super::pause::paused;
 use super::{Job, NameFamily, Results, Verdict, refused_label};
 use crate::{Client, Confirmation, Error, Keys};
 
@@ -170,12 +169,12 @@ impl Run {
         keys: &Arc<dyn Keys>,
         progress: impl Fn(usize) + Clone + Send + 'static,
     ) -> Option<Error> {
-        let stopped = self.paused_sets().await;
+        let (stopped, paused) = self.paused_sets().await;
         let sets = self.unfinished_sets().filter(|set| !stopped.contains(set)).collect();
         self.waiting = stopped.iter().flatten().copied().collect();
         let stopped_by = self.send(sets, keys, progress).await;
         self.claim_finally(&self.waiting, keys).await;
-        stopped_by.or_else(|| (!stopped.is_empty()).then(paused))
+        stopped_by.or(paused)
     }
 
     /// Returns why some lines of these `sets` of actors are left. It starts no further payer after a failure that may not be

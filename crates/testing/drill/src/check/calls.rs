@@ -66,6 +66,15 @@ fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &s
             (case.books.holding(account, *floor), case.books.currencies_since(*floor).next());
         holding.zip(currencies).is_some_and(|(its, all)| all[usize::from(its.currency.0)].paused)
     };
+    // A list reads the pause before it signs anything.
+    if let Some((_, rest)) = message.split_once("paused: the currency of account ") {
+        return rest
+            .split(' ')
+            .next()
+            .and_then(|number| number.parse().ok())
+            .map(AccountId)
+            .is_some_and(is_paused);
+    }
     let is_borne_out = |content: &Content| match (content.scope(), content.terms.fence) {
         (Scope::Account(payer), Some(fence)) if message.contains("unauthorised: ") => {
             fence > case.books.fence(payer, *floor)

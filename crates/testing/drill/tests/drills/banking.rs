@@ -141,12 +141,17 @@ fn money_that_does_not_add_up() {
 
 #[test]
 fn a_call_that_is_told_of_a_pause_that_has_ended() {
-    breaks(Promise::Progress, "paused", |record| {
-        let has_answered =
-            |call: &&mut Call| matches!(call.told, Told::Answered { .. }) && !call.signed.is_empty();
-        record.calls.iter_mut().rfind(has_answered).unwrap().told =
-            Told::Failed { kind: Failure::Unknown, message: "paused: It can still settle".into() };
-    });
+    for (kind, message) in [
+        (Failure::Unknown, "paused: It can still settle"),
+        (Failure::Unsent, "paused: the currency of account 0 has been paused"),
+    ] {
+        breaks(Promise::Progress, "paused", |record| {
+            let has_answered =
+                |call: &&mut Call| matches!(call.told, Told::Answered { .. }) && !call.signed.is_empty();
+            record.calls.iter_mut().rfind(has_answered).unwrap().told =
+                Told::Failed { kind, message: message.into() };
+        });
+    }
 }
 
 #[test]
