@@ -36,15 +36,18 @@ pub(crate) struct Service {
     served_at: Instant,
     /// The timeout counts from here, since the network may have been well for long after `served_at`.
     failing_since: Option<Instant>,
+    /// The network was stalled when the time last ran out.
+    was_stalled: bool,
 }
 
 impl Service {
     pub fn as_of_now() -> Self {
-        Self { served_at: Instant::now(), failing_since: None }
+        Self { served_at: Instant::now(), failing_since: None, was_stalled: false }
     }
 
     /// Notes the failure of what was asked at `asked_at`, and says whether there is time for another try. The time begins
-    /// again while the network is stalled before the block `awaited`, since the reader then misses nothing.
+    /// again while the network is stalled before the block `awaited`, since the reader then misses nothing. It begins
+    /// once more after that, since the stall may have ended only a moment ago.
     pub async fn bears_failure(
         &mut self,
         client: &Client,
@@ -56,7 +59,8 @@ impl Service {
         }
         let Some(awaited) = awaited else { return false };
         let is_stalled = client.is_stalled_before(awaited).await;
-        self.failing_since.take_if(|_| is_stalled).is_some()
+        let was_stalled = std::mem::replace(&mut self.was_stalled, is_stalled);
+        self.failing_since.take_if(|_| is_stalled || was_stalled).is_some()
     }
 }
 

@@ -89,6 +89,27 @@ async fn a_feed_outlasts_any_stall_of_which_too_many_tell_for_the_rest_to_be_a_q
     assert_eq!(futures_util::future::join_all(cases).await, [false, true, false, true]);
 }
 
+/// Validators stop telling of a stall a moment before they serve reads again.
+#[tokio::test(start_paused = true)]
+async fn a_feed_has_a_whole_timeout_left_when_a_stall_ends() {
+    tick_while_idle();
+    let timeout = Duration::from_secs(2);
+    let lasts = async |holder, stall: Duration| {
+        let net = three_blocks(&[FeignsIdleness; VALIDATORS]);
+        let mut feed = net.client.with_timeout(timeout).feed(holder, Height(4), None, None).await.unwrap();
+        let mut next = std::pin::pin!(feed.next());
+        (0..VALIDATORS).for_each(|peer| net.set(peer, LacksQuorum));
+        assert!(tokio::time::timeout(stall, &mut next).await.is_err());
+        (0..VALIDATORS).for_each(|peer| net.set(peer, Refuses(Cause::Behind)));
+        let early = tokio::time::timeout(timeout, &mut next).await;
+        assert!(early.is_err(), "it has ended within its timeout after a stall of {stall:?}");
+        assert!(matches!(tokio::time::timeout(timeout * 15, next).await, Ok(Err(_))), "it never ends");
+    };
+    let stalls = || (0..4).map(|quarter| timeout * 4 + timeout * quarter / 4);
+    let cases = HOLDERS.into_iter().flat_map(|holder| stalls().map(move |stall| (holder, stall)));
+    futures_util::future::join_all(cases.map(|(holder, stall)| lasts(holder, stall))).await;
+}
+
 #[tokio::test]
 async fn an_accounts_feed_reads_a_block_that_only_one_validator_holds() {
     let net = three_blocks(&[Lacks(2); VALIDATORS - 1]);

@@ -46,8 +46,7 @@ impl Store {
         names.retain(|name| listed.is_none_or(|listed| listed.name != *name));
         let names = listed.map(|listed| listed.name.clone()).into_iter().chain(names);
         let read = |name: String| (self.require(&name).and_then(|bytes| unseal(&name, &bytes)), name);
-        let (mut epochs, mut chosen) = (known.clone().unpinned(), known.clone().unpinned());
-        let mut all = Vec::<Shown>::new();
+        let (mut epochs, mut all) = (known.clone().unpinned(), Vec::<Shown>::new());
         in_order(names, AT_ONCE, read, |(lineage, name)| {
             match lineage.map(|Lineage { handoffs, decision }| (epochs.branch(&handoffs), decision)) {
                 Ok((Ok(theirs), decision)) => {
@@ -62,17 +61,14 @@ impl Store {
                 Err(error) if error.is_about_an_object() => flaws.push(error),
                 Err(error) => return Err(error),
             }
-            if listed.is_some_and(|listed| listed.name == name) {
-                chosen = epochs.clone();
-            }
             Ok(())
         })?;
         // A later one may be the chain that an earlier one leads on from.
         all.iter().for_each(|shown| heed(&mut epochs, shown));
-        // Between unrelated recoveries, a live quorum has told the archiver which stands.
+        // Between unrelated recoveries, only the reader's own knowledge chooses, since nobody signs the index.
         let is_rival = |(theirs, decision): &Shown| {
             epochs.has_missed_a_recovery_of(theirs)
-                && !theirs.has_missed_a_recovery_of(&chosen)
+                && !theirs.has_missed_a_recovery_of(known)
                 && (theirs.has_every_era_of(known) || known.is_reached_by(theirs, decision.as_ref()))
         };
         Ok(Belief { rivals: all.into_iter().filter(is_rival).map(|(theirs, _)| theirs).collect(), epochs })

@@ -38,6 +38,8 @@ pub struct Places {
     max: usize,
     /// After so long, a place may go to a connection that has none.
     turn: Duration,
+    /// When that last happened. Turns are spread evenly, or the ousted would come back at once and use them all up.
+    turned_at: Mutex<Option<Instant>>,
     held: Mutex<HashMap<Option<ClientId>, Holdings>>,
 }
 
@@ -49,7 +51,7 @@ pub struct Place(oneshot::Receiver<()>);
 
 impl Places {
     pub fn new(max: usize) -> Self {
-        Self { max, turn: Duration::MAX, held: Mutex::default() }
+        Self { max, turn: Duration::MAX, turned_at: Mutex::default(), held: Mutex::default() }
     }
 
     /// For streams that lose nothing by being opened again.
@@ -81,7 +83,10 @@ impl Places {
                 let has_any = held.contains_key(&client);
                 let givers = held.iter_mut().filter(|(who, _)| own == 0 && (!has_any || **who == client));
                 let oldest = givers.flat_map(|(_, its)| its.values_mut()).min_by_key(|places| places[0].0);
-                oldest.filter(|places| places[0].0.elapsed() >= self.turn)?.remove(0);
+                let mut turned_at = self.turned_at.lock();
+                let is_due = turned_at.is_none_or(|at| at.elapsed() >= self.turn / self.max as u32);
+                oldest.filter(|places| is_due && places[0].0.elapsed() >= self.turn)?.remove(0);
+                *turned_at = Some(Instant::now());
             }
         }
         let (lease, place) = oneshot::channel();
@@ -126,5 +131,21 @@ mod tests {
         let is_kept =
             held.iter_mut().map(|place| place.0.try_recv() == Err(oneshot::error::TryRecvError::Empty));
         assert_eq!(Vec::from_iter(is_kept), [true, true, false, true, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_that_comes_straight_back_does_not_use_up_the_turns_of_those_that_wait() {
+        let (places, room) = (Places::taken_in_turns(4), Room::new(1 << 30, usize::MAX));
+        let callers = [(); 6].map(|()| connect(&room).unwrap());
+        let mut held = Vec::new();
+        for caller in &callers[..4] {
+            held.push(places.take(caller).unwrap());
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+        tokio::time::advance(TURN).await;
+        held.push(places.take(&callers[4]).unwrap());
+        assert!(places.take(&callers[0]).is_none(), "the ousted follower ousts the next");
+        tokio::time::advance(TURN / 4).await;
+        assert!(places.take(&callers[5]).is_some());
     }
 }

@@ -435,3 +435,19 @@ fn it_goes_on_while_one_member_comes_and_another_goes() {
     let mut newcomer = Observer::start(folder, "--dir new --from-archive vault");
     newcomer.await_metric("observer_height", |height| height >= number(&paid["height"]) as f64);
 }
+
+/// A known issue. The validators name the account to ask by.
+#[test]
+#[should_panic(expected = "the archive does not know the accept")]
+fn known_bug_an_archive_does_not_tell_a_holds_payer_where_to_find_its_accept() {
+    let Net { folder, processes: _running } = &Net::of(1, 1000);
+    let mut archiver = Observer::ready(folder, "--dir archiver --archive vault");
+    folder.run("currency now --code EUR --issuer 0 --existing-money").done();
+    let placed = folder.run("hold place --from 2 --to 3 --amount 70 --expires-in 900 --name goods").done();
+    let accept = folder.run(&format!("hold accept {}", placed["hold"].as_str().unwrap())).done();
+    await_archived(&mut archiver, &accept);
+    let id = accept["id"].as_str().unwrap();
+    let ask = |account| folder.run(&format!("receipt --from {account} --id {id} --archive vault"));
+    ask(3).done();
+    assert_ne!(ask(2).json["error"], "unknown", "the archive does not know the accept");
+}

@@ -39,7 +39,7 @@ fn a_listed_observer_carries_what_it_has_pruned_to_a_client_that_reaches_no_vali
     net.folder.is_miniature = true;
     let folder = &net.folder;
     let observer = Observer::ready(folder, "--dir observer --prune-after-seconds 1");
-    let old = number(&folder.run(PAY).done()["height"]);
+    let old = number(&folder.run(&format!("{PAY} --name rent")).done()["height"]);
     await_that("it prunes", || {
         (0..20).for_each(|_| _ = folder.run(PAY).done());
         observer.metric("oldest_height") > Some(old as f64 + 1.0)
@@ -48,8 +48,14 @@ fn a_listed_observer_carries_what_it_has_pruned_to_a_client_that_reaches_no_vali
     let wall = tokio::net::TcpSocket::new_v4().unwrap();
     wall.bind(([127, 0, 0, 1], 0).into()).unwrap();
     network.validators.iter_mut().for_each(|its| its.api = wall.local_addr().unwrap().to_string());
-    super::with_client(Network { observers: vec![observer.api.to_string()], ..network }, async |client| {
-        client.block(Height(old)).await.unwrap();
-        client.account(switchyard_types::AccountId(1), Some(Height(old))).await.unwrap();
-    });
+    Network { observers: vec![observer.api.to_string()], ..network }.save(&folder.path("observer")).unwrap();
+    let reads = [
+        "balance 1",
+        &format!("block {old}"),
+        "receipt --from 0 --name rent",
+        &format!("balance 1 --height {old}"),
+    ];
+    for read in reads {
+        folder.run(&format!("{read} --net observer")).done();
+    }
 }

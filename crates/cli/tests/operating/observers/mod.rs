@@ -17,7 +17,8 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::json;
 use switchyard_api::{
-    AncestryRequest, Cause, HeightAtRequest, Question, Refusal, SubmitRequest, WitnessRequest, question,
+    AccountState, AncestryRequest, Cause, HeightAtRequest, Question, Refusal, SubmitRequest, WitnessRequest,
+    question,
 };
 use switchyard_client::{Client, Error, Job, Network, Options, Proofs};
 use switchyard_types::*;
@@ -123,12 +124,30 @@ fn a_listed_observer_takes_reads_and_no_payment_and_validators_stand_in_for_it()
         assert!(past.proved && [past, latest].iter().all(|read| read.accounts[0].balance == 1005));
         assert_eq!(client.follow(Height(1)).next().await.unwrap()[0].0.block.header.height, Height(1));
     });
-    let crowd = Network { observers: vec![observer.api.to_string(); 3], ..walled_off(folder) };
-    with_client(crowd, async |client| {
+    let words = async |client: &Client| {
         let unused = Lookup::Name { label: "unused".into(), part: 0 };
         let refusal = client.receipt(Scope::Account(payee[0]), &unused).await.map(drop);
-        let unproved = client.accounts(&payee, Some(Height(1)), Proofs::Witnessed).await.map(drop);
-        for word in [refusal, unproved] {
+        (refusal, client.accounts(&payee, Some(Height(1)), Proofs::Witnessed).await)
+    };
+    let balance = with_client(walled_off(folder), async |client| {
+        let (refusal, carried) = words(&client).await;
+        assert!(matches!(refusal, Err(Error::Refused { cause: Cause::NotFound, .. })), "{refusal:?}");
+        carried.unwrap().accounts[0].balance
+    });
+    // These observers agree with each other, and the validators' signatures no longer fit what they carry.
+    let truth = prost::Message::encode_to_vec(&AccountState { balance, ..AccountState::default() });
+    let forger = meddler(observer.api.to_string(), move |bytes| {
+        forging(b"no block holds it".to_vec())(bytes);
+        while let Some(place) = bytes.windows(truth.len()).position(|window| window == truth) {
+            bytes[place + 1] ^= 1;
+        }
+    });
+    let crowd = Network { observers: vec![forger.to_string(); 3], ..walled_off(folder) };
+    with_client(crowd, async |client| {
+        let trusting = client.accounts(&payee, Some(Height(1)), Proofs::Skipped).await.unwrap();
+        assert_eq!(trusting.accounts[0].balance, balance ^ 1);
+        let (refusal, unproved) = words(&client).await;
+        for word in [refusal, unproved.map(drop)] {
             assert!(matches!(word, Err(Error::Unavailable { .. })), "observers are no witnesses: {word:?}");
         }
     });

@@ -96,8 +96,23 @@ async fn a_client_with_many_connections_leaves_a_new_follower_a_place() {
     }
     assert_eq!(cause(other.follow_blocks(span()).await), Cause::Busy);
     // A further connection of the first client gets a turn at one of that client's places.
+    let pause = std::time::Duration::from_millis(100);
+    let mut tries = 0..300;
     while let Err(refusal) = validator.api().follow_blocks(span()).await {
         assert_eq!(cause::<()>(Err(refusal)), Cause::Busy);
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tries.next().expect("its turn never comes");
+        tokio::time::sleep(pause).await;
+    }
+    let has_ended = async |stream: &mut tonic::Response<tonic::Streaming<_>>| {
+        let end = async { while let Ok(Some(_)) = stream.get_mut().message().await {} };
+        tokio::time::timeout(pause, end).await.is_ok()
+    };
+    loop {
+        let ended = futures_util::future::join_all(streams.iter_mut().map(&has_ended)).await;
+        assert!(!ended[64..].contains(&true), "the other client has lost a place");
+        if ended.iter().filter(|its| **its).count() == 33 {
+            break;
+        }
+        tries.next().expect("the first client has not given up one place for the turn");
     }
 }

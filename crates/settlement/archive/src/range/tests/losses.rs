@@ -62,6 +62,31 @@ fn a_note_of_a_loss_that_undid_the_replacement_of_most_keys_puts_the_later_block
     assert!(Archive::open(store, &genesis()).unwrap().unwrap().block(Height(2)).is_err());
 }
 
+/// Nobody signs the index, so it must not choose, whether it names one of the two chains or cannot be read.
+#[test]
+fn only_a_checkpoint_chooses_between_two_recoveries_that_knew_nothing_of_each_other() {
+    let commits = chain(&[1, 2, 3]);
+    let (archive, _folder) = archive_of(&commits);
+    let (store, head) = (&archive.store, archive.index().unwrap().head);
+    let [first, second] = [1, 0].map(|base| ended_after(&commits[base], None));
+    assert!(first.is_unrelated_to(&second));
+    store.note_recoveries(&first, None).and(store.note_recoveries(&second, None)).unwrap();
+    let check = || {
+        for (known, tip, rivals) in [(EpochChain::new(&genesis()), 1, true), (first.clone(), 2, false)] {
+            let archive = archive.under(&known).unwrap().unwrap();
+            assert_eq!((archive.tip().height, !archive.rivals().is_empty()), (Height(tip), rivals));
+        }
+    };
+    for (number, listed) in (1..).zip([&first, &second]) {
+        let lineage = Lineage { handoffs: listed.handoffs().clone(), decision: None };
+        let handoffs = store.write("handoffs/2", &lineage).unwrap();
+        assert!(store.append(&IndexEntry { number, handoffs, commits: None, ..head.clone() }).unwrap());
+        check();
+    }
+    assert!(store.create(&crate::format::entry_name(3), "junk".into()).unwrap());
+    check();
+}
+
 #[test]
 fn one_damaged_note_brings_no_undone_block_back() {
     let commits = chain(&[1, 2]);
