@@ -16,3 +16,6 @@
 A feed whose time has run out now asks the validators for their status. It goes on waiting if so many lack its next block, and say that they can order nothing, that the rest are no quorum. No block can then be final without a liar among them.
 It still fails if it hears fewer, or may ask only one, since a stall then looks just like a cut. Such a failure can take 7 s longer than before.
 `a_feed_outlasts_any_stall_of_which_too_many_tell_for_the_rest_to_be_a_quorum` tests both sides, and the older script passes again.
+
+**A feed could still end just as the stall did,** as a model saw on real processes. Validators stop telling of a stall a moment before they serve reads again, and the timeout could run out in that moment.
+A feed that has heard of a stall now gets one more timeout before it gives up. `a_feed_has_a_whole_timeout_left_when_a_stall_ends` failed before that.

@@ -11,3 +11,7 @@
 **Test.** The finder's script failed before the fix and passes with it. `a_listed_observer_carries_what_it_has_pruned_to_a_client_that_reaches_no_validator` has replaced it.
 
 **Cost.** For ten seconds after an outage of all validators, such a client puts its questions for testimony both directly and through an observer.
+For as long, it has no validator carry a submission, nor any other question.
+
+**An older test then failed,** which demanded that a client with only observers in reach gets no answer that needs witnesses. The answer was true, and rested on the validators' signatures, which the observer now carried.
+That test now demands the true answers from an honest observer. It demands no answer from three that agree on altered ones, whose signatures no longer fit.

@@ -18,3 +18,6 @@
 **A newcomer with the same address or certificate** was still shut out if each of the 64 places had a connection of its own, as a model saw when it compared the replaced tests. Nothing tells those connections from 64 modest programs, so no share can help.
 They now take turns. A connection without a place gets its own client's oldest, once that has been held for 2 s, and the ousted feed opens its stream again. `connections_that_nothing_tells_apart_take_turns_and_leave_another_client_its_share` tests that.
 While a client wants more places than it can have, its feeds are interrupted every few seconds, and so can a long statement of its own be. Streams of submissions and digests take no turns, since they would lose work.
+
+**At first the turns saved no feed.** A model that tested them saw 18 of 100 feeds end with `busy`, as many as before. An ousted follower came back at once and ousted the next, so one waiter used up all 64 turns.
+Turns are now spread evenly, with at most one in every 31 ms. `a_follower_that_comes_straight_back_does_not_use_up_the_turns_of_those_that_wait` failed before that. An audit does not wait for a turn, so it can still be refused as `busy`.

@@ -103,16 +103,15 @@ async fn a_client_with_many_connections_leaves_a_new_follower_a_place() {
         tries.next().expect("its turn never comes");
         tokio::time::sleep(pause).await;
     }
-    let has_ended = async |stream: &mut tonic::Response<tonic::Streaming<_>>| {
-        let end = async { while let Ok(Some(_)) = stream.get_mut().message().await {} };
-        tokio::time::timeout(pause, end).await.is_ok()
-    };
-    loop {
-        let ended = futures_util::future::join_all(streams.iter_mut().map(&has_ended)).await;
-        assert!(!ended[64..].contains(&true), "the other client has lost a place");
-        if ended.iter().filter(|its| **its).count() == 33 {
-            break;
-        }
+    let mut ended = std::collections::BTreeSet::new();
+    while ended.len() != 33 {
         tries.next().expect("the first client has not given up one place for the turn");
+        for (number, stream) in streams.iter_mut().enumerate() {
+            let end = async { while let Ok(Some(_)) = stream.get_mut().message().await {} };
+            if tokio::time::timeout(pause / 100, end).await.is_ok() {
+                assert!(number < 64, "the other client has lost a place");
+                ended.insert(number);
+            }
+        }
     }
 }
