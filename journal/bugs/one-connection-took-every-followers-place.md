@@ -16,8 +16,8 @@
 `a_client_with_many_connections_leaves_a_new_follower_a_place` was seen to fail without that. Whoever has many admitted certificates counts as many clients.
 
 **A newcomer with the same address or certificate** was still shut out if each of the 64 places had a connection of its own, as a model saw when it compared the replaced tests. Nothing tells those connections from 64 modest programs, so no share can help.
-They now take turns. A connection without a place gets its own client's oldest, once that has been held for 2 s, and the ousted feed opens its stream again. `connections_that_nothing_tells_apart_take_turns_and_leave_another_client_its_share` tests that.
-While a client wants more places than it can have, its feeds are interrupted every few seconds, and so can a long statement of its own be. Streams of submissions and digests take no turns, since they would lose work.
+That is open, and `scripts/known-issues/open/feeds_beyond_the_places_end_as_busy.py` shows it.
 
-**At first the turns saved no feed.** A model that tested them saw 18 of 100 feeds end with `busy`, as many as before. An ousted follower came back at once and ousted the next, so one waiter used up all 64 turns.
-Turns are now spread evenly, with at most one in every 31 ms. `a_follower_that_comes_straight_back_does_not_use_up_the_turns_of_those_that_wait` failed before that. An audit does not wait for a turn, so it can still be refused as `busy`.
+**Turns were tried and undone.** A connection without a place got its own client's oldest, once that had been held for 2 s. A model that tested this saw 18 of 100 feeds end with `busy`, as many as before.
+The first guess was that ousted followers came straight back and used up all turns. With turns spread evenly, 19 of 100 ended. A quiet feed drops its stream after a second and opens a new one at once, so its place never grows old enough,
+and those that wait after `busy` lose the race for it. Turns thus only interrupted long reads. A queue for the places has not been tried.

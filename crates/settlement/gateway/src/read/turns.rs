@@ -56,7 +56,7 @@ impl Turns {
             quotas: Quota::ALL.map(|quota| Pace::new(quota.per_second())),
             closed_at: Mutex::default(),
             line: Line::new(),
-            followers: Places::taken_in_turns(FOLLOWERS_MAX),
+            followers: Places::new(FOLLOWERS_MAX),
             digests: Places::new(FOLLOWERS_MAX),
             threads: [LEDGER_READS_MAX, LOOKUP_READS_MAX, FOLLOWER_READS_MAX, DISK_READS_MAX]
                 .map(|count| Arc::new(Semaphore::new(count))),

@@ -95,23 +95,5 @@ async fn a_client_with_many_connections_leaves_a_new_follower_a_place() {
         streams.push(other.follow_blocks(span()).await.expect("one client holds every place"));
     }
     assert_eq!(cause(other.follow_blocks(span()).await), Cause::Busy);
-    // A further connection of the first client gets a turn at one of that client's places.
-    let pause = std::time::Duration::from_millis(100);
-    let mut tries = 0..300;
-    while let Err(refusal) = validator.api().follow_blocks(span()).await {
-        assert_eq!(cause::<()>(Err(refusal)), Cause::Busy);
-        tries.next().expect("its turn never comes");
-        tokio::time::sleep(pause).await;
-    }
-    let mut ended = std::collections::BTreeSet::new();
-    while ended.len() != 33 {
-        tries.next().expect("the first client has not given up one place for the turn");
-        for (number, stream) in streams.iter_mut().enumerate() {
-            let end = async { while let Ok(Some(_)) = stream.get_mut().message().await {} };
-            if tokio::time::timeout(pause / 100, end).await.is_ok() {
-                assert!(number < 64, "the other client has lost a place");
-                ended.insert(number);
-            }
-        }
-    }
+    assert_eq!(cause(validator.api().follow_blocks(span()).await), Cause::Busy);
 }

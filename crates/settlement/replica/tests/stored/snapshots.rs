@@ -124,6 +124,41 @@ fn starts_that_fail_on_a_full_disk_add_running_time_until_its_blocks_may_be_prun
 }
 
 #[test]
+fn a_start_can_write_the_snapshot_of_its_replay_before_it_takes_any_block() {
+    let chain = Chain::new(4, 60);
+    let mut machine = Machine::new(&chain, NO_SNAPSHOTS);
+    machine.run_to(chain.turns.len());
+    machine.settings = SETTINGS;
+    drop(machine.start().unwrap());
+    assert_eq!(machine.files(".snapshot").len(), 0);
+    machine.start().unwrap().replica.chores.finish_snapshot().unwrap();
+    assert_eq!(machine.files(".snapshot").len(), 1);
+    assert!(machine.is_whole(&machine.recover()));
+}
+
+/// A known issue. The archive has every block, but the log is pruned only as far as the older of two snapshots.
+#[test]
+#[should_panic(expected = "the disk stays full")]
+fn known_bug_a_full_disk_with_only_two_snapshots_gets_no_room_behind_an_archive() {
+    let chain = Chain::new(4, 200);
+    let mut machine = Machine::new(&chain, SETTINGS);
+    machine.run_to(chain.turns.len() / 2);
+    machine.settings = NO_SNAPSHOTS;
+    machine.run_to(chain.turns.len());
+    let settings = Settings { awaits_archive: true, ..PRUNING };
+    let makes_room = || {
+        machine.data.remove("spare").unwrap();
+        let used = machine.data.used();
+        machine.data.set_capacity(Some(used));
+        make_room_behind_archive(&machine.disks(), &chain.genesis, &settings, |_, _| true).unwrap();
+        machine.data.used() < used
+    };
+    assert!(makes_room());
+    while machine.files(".snapshot").len() > 2 && makes_room() {}
+    assert!(makes_room(), "the disk stays full");
+}
+
+#[test]
 fn a_full_disk_is_pruned_at_a_start_only_as_far_as_the_archive_has_been_read_back() {
     let chain = Chain::new(4, 200);
     let mut machine = Machine::new(&chain, SETTINGS);
