@@ -19,11 +19,9 @@ A start on a full disk now waits for up to 5 s, counts that as running time, and
 `starts_that_fail_on_a_full_disk_add_running_time_until_its_blocks_may_be_pruned` tests the count. `scripts/known-issues/mended/full_archiver_fails_every_start.py` failed before the fix and passes with it.
 A pruning machine with under 64 MiB free starts up to 5 s later. One whose disk is too small for its setting still stays down until its blocks are old enough.
 
-**A third cause.** That script failed once in 12 runs by a model that tested the fix, and in none of 14 further runs. The last lines of its log show a start that could prune only up to block 252, although the archive had reached 616.
+**A third cause is open.** That script failed once in 12 runs by a model that tested the fix, and in none of 14 further runs. In the failure, the last start could prune only up to block 252, although the archive had reached 616. It then had no room to open its log.
 Pruning keeps the two newest snapshots. In the logs of passing runs, each start writes the snapshot of its replay while it catches up, and the disk is sometimes full first. If that happens when nothing older is left to prune, no start can ever make room.
-This cause is inferred from those logs and the code, since the failure did not repeat.
+This cause is inferred from those logs and the code, since only five lines of the failure's log were kept. `known_bug_a_full_disk_with_only_two_snapshots_gets_no_room_behind_an_archive` shows that such a disk stays full.
 
-An observer that starts from a full disk now writes that snapshot before it fetches any block. `a_start_can_write_the_snapshot_of_its_replay_before_it_takes_any_block` tests the step. Such a start opens the disk twice.
-
-**What is left.** A disk that has no room for that snapshot even after pruning still stays full, and a validator still races. Giving up the older of the two snapshots was not tried, since the newer may turn out damaged.
-`known_bug_a_full_disk_with_only_two_snapshots_gets_no_room_behind_an_archive` shows it.
+**What failed.** An observer that started from a full disk wrote that snapshot before it fetched any block. The script then failed once in 12 runs in another way: the archive ended at block 41, and no start had room to open the log, so nothing more was archived.
+The early snapshot and the second opening of the disk had probably used up that room, so this was not kept. Whether the same can happen without them is not known. Giving up the older of the two snapshots was not tried, since the newer may turn out damaged.

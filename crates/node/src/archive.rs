@@ -23,14 +23,13 @@ pub(crate) type Write =
     Box<dyn FnMut(Option<&Archive>, &dyn Fn() -> bool) -> Result<(), ArchiveError> + Send>;
 
 /// Lets a replica that prunes start from a full disk. With room, it neither waits nor looks at the archive.
-/// Returns whether it has done either.
 pub(crate) fn make_room(
     store: Option<&Store>,
     disks: &Disks,
     genesis: &Genesis,
     settings: &Settings,
-) -> Result<bool, StoreError> {
-    let has_looked = prune_behind(store, disks, genesis, settings)?;
+) -> Result<(), StoreError> {
+    prune_behind(store, disks, genesis, settings)?;
     let wait = |lacking: Duration| {
         tracing::warn!(
             lacking_seconds = lacking.as_secs(),
@@ -40,32 +39,28 @@ pub(crate) fn make_room(
         std::thread::sleep(lacking.min(AGEING_MAX));
         began.elapsed()
     };
-    let has_waited = switchyard_replica::age_on_full_disk(disks, genesis, settings, wait)?;
-    if has_waited {
+    if switchyard_replica::age_on_full_disk(disks, genesis, settings, wait)? {
         prune_behind(store, disks, genesis, settings)?;
     }
-    Ok(has_looked || has_waited)
+    Ok(())
 }
 
-/// Returns whether it has looked at the archive.
 fn prune_behind(
     store: Option<&Store>,
     disks: &Disks,
     genesis: &Genesis,
     settings: &Settings,
-) -> Result<bool, StoreError> {
-    let Some(store) = store.filter(|_| settings.retain.is_some()) else { return Ok(false) };
-    let (mut seen, checker, mut has_looked) = (None, SnapshotChecker::default(), false);
+) -> Result<(), StoreError> {
+    let Some(store) = store.filter(|_| settings.retain.is_some()) else { return Ok(()) };
+    let (mut seen, checker) = (None, SnapshotChecker::default());
     switchyard_replica::make_room_behind_archive(disks, genesis, settings, |first, own| {
-        has_looked = true;
         tracing::info!(%first, last = %own.height, "the disk is full, so it reads blocks back from the archive");
         let mut holds = || {
             seen = Archive::reopen(store, genesis, seen.as_ref())?;
             seen.as_ref().ok_or(ArchiveError::Ends(Height(0)))?.require_past(first, own, (&checker, genesis))
         };
         holds().inspect_err(|error| tracing::warn!(%error, "it may not prune those blocks")).is_ok()
-    })?;
-    Ok(has_looked)
+    })
 }
 
 pub(crate) struct Archivist {

@@ -147,7 +147,7 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
         ));
     }
     let settings = config.settings(&founding.genesis);
-    let was_full = crate::archive::make_room(archive.as_ref(), &tenancy.disks, &founding.genesis, &settings)?;
+    crate::archive::make_room(archive.as_ref(), &tenancy.disks, &founding.genesis, &settings)?;
     switchyard_replica::make_room(&tenancy.disks, &founding.genesis, &settings)?;
     tenancy.write_pid_file()?;
     let observer = Observer::new(config, founding.genesis.clone(), client.with_timeout(SOURCE_WAIT_MAX))?;
@@ -158,13 +158,6 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
     let _server = monitor::serve(listen("http", http)?, observer.connections.http, monitor.clone())?;
     let _watcher = observer.live.clone().watch(config.clone(), genesis.clone(), monitor.clone())?;
     founding.settle(&config.genesis, &tenancy.disks)?;
-    // Whatever fails here, the archiver must still get to write what it holds.
-    if was_full
-        && let Ok(Replica { chores, .. }) = open_replica(config, genesis, &tenancy.disks)
-        && let Err(error) = chores.finish_snapshot()
-    {
-        tracing::warn!(%error, "it has no room for a snapshot");
-    }
     let mut rewinds = 0;
     loop {
         match observer.run_replica(&tenancy.disks, signals).await {

@@ -63,15 +63,6 @@ impl Chores {
         Ok(now + STEP_INTERVAL)
     }
 
-    /// Writes the snapshot that the replay has taken without any pause. A log is pruned only as far as snapshots reach, so
-    /// on a nearly full disk new blocks must not take the room first.
-    pub fn finish_snapshot(mut self) -> Result<(), StoreError> {
-        while !self.mender.stands_still() && self.taker.has_pieces_left() {
-            self.keep_up(Time(0))?;
-        }
-        Ok(())
-    }
-
     /// The chores of a ledger that has reached the end of the log.
     fn keep_up(&mut self, now: Time) -> Result<(), StoreError> {
         self.upkeep.prepare_segment()?;

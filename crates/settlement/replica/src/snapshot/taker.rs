@@ -115,12 +115,6 @@ struct Job {
 }
 
 impl Taker {
-    /// Whether a snapshot has been taken of which some pieces are yet to be written.
-    pub fn has_pieces_left(&self) -> bool {
-        let is_taken = || matches!(*self.baton.lock(), Baton::Taken { .. });
-        self.job.as_ref().map_or_else(is_taken, |job| job.pieces_left > 0)
-    }
-
     /// Writes the share of the pieces that falls to the time since the last step, which a busy disk or ledger stretches. Returns
     /// a finished snapshot.
     pub fn step(

@@ -123,19 +123,6 @@ fn starts_that_fail_on_a_full_disk_add_running_time_until_its_blocks_may_be_prun
     assert_eq!(has_pruned, [false, false, true]);
 }
 
-#[test]
-fn a_start_can_write_the_snapshot_of_its_replay_before_it_takes_any_block() {
-    let chain = Chain::new(4, 60);
-    let mut machine = Machine::new(&chain, NO_SNAPSHOTS);
-    machine.run_to(chain.turns.len());
-    machine.settings = SETTINGS;
-    drop(machine.start().unwrap());
-    assert_eq!(machine.files(".snapshot").len(), 0);
-    machine.start().unwrap().replica.chores.finish_snapshot().unwrap();
-    assert_eq!(machine.files(".snapshot").len(), 1);
-    assert!(machine.is_whole(&machine.recover()));
-}
-
 /// A known issue. The archive has every block, but the log is pruned only as far as the older of two snapshots.
 #[test]
 #[should_panic(expected = "the disk stays full")]
