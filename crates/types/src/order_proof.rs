@@ -73,21 +73,39 @@ impl OrderProof {
         self.header().map(|header| (header.time, header.height, self.inclusion.position))
     }
 
-    /// A loss can take block time back too. So the orders of generations that these `handoffs` have ended rank below all others.
+    /// A loss can take block time back too, so orders rank by their generations first.
     pub fn rank_on(&self, network: &NetworkId, handoffs: &Handoffs) -> impl Ord + use<> {
-        let place = self.place_on(network, handoffs);
-        (matches!(place, GenerationPlace::Current | GenerationPlace::Unknown), self.rank())
+        (self.ended_at(network, handoffs), self.rank())
+    }
+
+    /// The height of the handoff that has ended its generation, and whether that has superseded it. Such a generation came
+    /// after the one that the handoff belongs to. A generation that has not ended comes last.
+    pub fn ended_at(&self, network: &NetworkId, handoffs: &Handoffs) -> (Height, bool) {
+        let mark = self.mark(network);
+        if let GenerationPlace::Earlier { last } = handoffs.place_of(network, mark) {
+            return (last.height, false);
+        }
+        let supersedes = |its: &&Handoff| its.loss().is_some_and(|loss| loss.supersedes.contains(&mark));
+        (handoffs.recoveries().find(supersedes).map_or(Height(u64::MAX), |its| its.header.height), true)
+    }
+
+    fn mark(&self, network: &NetworkId) -> GenerationMark {
+        self.header().and_then(|its| its.generation).unwrap_or(Generation::first(network)).mark()
     }
 
     /// That of its block's generation.
     pub fn place_on<'a>(&self, network: &NetworkId, handoffs: &'a Handoffs) -> GenerationPlace<'a> {
-        let generation = self.header().and_then(|its| its.generation).unwrap_or(Generation::first(network));
-        handoffs.place_of(network, generation.mark())
+        handoffs.place_of(network, self.mark(network))
+    }
+
+    /// Whether a quorum of the keys that its epoch has on `chain` has sealed the order. Their thieves could do that too.
+    pub fn is_sealed_on(&self, chain: &EpochChain) -> bool {
+        self.finality.clone().check(chain).and_then(|finality| self.inclusion.check(&finality)).is_ok()
     }
 
     /// Whether the order is in a block of `chain`, by the seals of more members than can lie whose keys are still in force.
     pub fn holds_on(&self, chain: &EpochChain) -> bool {
-        self.finality.clone().check(chain).and_then(|finality| self.inclusion.check(&finality)).is_ok()
+        self.is_sealed_on(chain)
             && self
                 .header()
                 .is_some_and(|its| chain.has_honest_sealer(chain, its.epoch, &self.finality.certificate))

@@ -166,37 +166,99 @@ fn a_late_validator_remembers_that_its_checkpoint_was_given_up() {
     await_voters(&doomed);
 }
 
-/// Neither the recovery's seals nor its quorum of approvals are by keys that the client still trusts.
-#[test]
-fn a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals() {
-    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
-    (0..3).for_each(|member| rekey(&mut doomed, member));
+/// Gives `member` a new operator key, by the chain's change number `era`.
+fn replace_operator_key(doomed: &Doomed, signers: &mut [String; 4], member: usize, era: usize) {
+    let name = format!("op{member}.key");
+    let key = doomed.run(&format!("keygen --out {name}")).done()["public_key"].clone();
+    let (file, key) = (format!("motion-{era}.json"), key.as_str().unwrap());
+    doomed.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
+    signers.iter().for_each(|signer| _ = doomed.run(&format!("operator approve {file} {signer}")).done());
+    doomed.run(&format!("operator submit {file} --member 0")).done();
+    crate::losses::await_noted(doomed, &ALL, |handoffs, _| {
+        handoffs.iter().filter(|its| its.begins_era()).count() == era
+    });
+    signers[member] = format!("--key {name}");
+}
+
+/// Three validator keys and two operator keys are new.
+pub fn replace_keys_of_both_kinds(doomed: &mut Doomed) {
+    (0..3).for_each(|member| rekey(doomed, member));
     let mut signers = ALL.map(|member| format!("--member {member}"));
     for member in [1, 2] {
-        let key = doomed.run(&format!("keygen --out op{member}.key")).done()["public_key"].clone();
-        let (file, key) = (format!("{member}.json"), key.as_str().unwrap());
-        doomed.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
-        signers.iter().for_each(|signer| _ = doomed.run(&format!("operator approve {file} {signer}")).done());
-        doomed.run(&format!("operator submit {file} --member 0")).done();
-        crate::losses::await_noted(&doomed, &ALL, |handoffs, _| {
-            handoffs.iter().filter(|its| its.begins_era()).count() == 3 + member
-        });
-        signers[member] = format!("--key op{member}.key");
+        replace_operator_key(doomed, &mut signers, member, 3 + member);
     }
-    let client = doomed.client(&runtime);
-    let balance = || runtime.block_on(client.account(AccountId(1), None)).map(|read| read.1.balance);
-    doomed.pay(500);
-    assert_eq!(balance().unwrap(), 1501);
+}
 
+/// Neither the recovery's seals nor its quorum of approvals are by the newest keys.
+pub fn undo_keys_of_both_kinds(doomed: &mut Doomed, running: &[u16]) {
     doomed.net.processes.kill_all();
-    (0..3).for_each(|member| swap_keys(&doomed, member));
-    doomed.restore(&ALL);
-    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    (0..3).for_each(|member| swap_keys(doomed, member));
+    doomed.restore(running);
+    await_stall_from(&doomed.net.folder, running, &json!(1));
     doomed.run("recover propose decision.json --accept-loss").done();
     approve(&doomed.net.folder, "recover approve decision.json");
     doomed.run("recover approve decision.json --accept-risk --key op2.key").done();
     doomed.run("recover submit decision.json").done();
+}
+
+#[test]
+fn a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    replace_keys_of_both_kinds(&mut doomed);
+    let client = doomed.client(&runtime);
+    let balance = || runtime.block_on(client.account(AccountId(1), None)).map(|read| read.1.balance);
+    doomed.pay(500);
+    assert_eq!(balance().unwrap(), 1501);
+    let (founded, later) = (EpochChain::new(&client.network().genesis), client.epochs());
+
+    undo_keys_of_both_kinds(&mut doomed, &ALL);
     assert_eq!(balance().unwrap(), 1001);
+
+    // Release 0.7.0 reads only the first approval of each member.
+    let is_enough_for_0_7_0 = |validator| {
+        let request = switchyard_api::HandoffsRequest { known_epoch: 1, ..Default::default() };
+        let reply = runtime.block_on(async { client.api(validator).unwrap().get_handoffs(request).await });
+        switchyard_client::decision_in(&reply.unwrap().into_inner()).is_some_and(|mut shown| {
+            shown.approvals.sort_by_key(|(member, _)| *member);
+            shown.approvals.dedup_by_key(|(member, _)| *member);
+            later.has_honest_approver(&shown.motion, &shown.approvals)
+                && founded.has_honest_approver(&shown.motion, &shown.approvals)
+        })
+    };
+    assert!(ALL.map(ValidatorId).into_iter().any(is_enough_for_0_7_0));
+}
+
+#[test]
+fn a_late_validator_remembers_that_keys_of_both_kinds_were_given_up() {
+    let (mut doomed, late) = (Doomed::start(), ValidatorId(3));
+    replace_keys_of_both_kinds(&mut doomed);
+    doomed.run("checkpoint --out checkpoint.json").done();
+    undo_keys_of_both_kinds(&mut doomed, &[0, 1, 2]);
+    doomed.restore(&[late.0]);
+    await_voters(&doomed);
+    doomed.await_height(&doomed.pay(2)["height"]);
+    doomed.net.processes.kill(late);
+    doomed.net.processes.start(late).unwrap();
+    await_voters(&doomed);
+}
+
+/// Only validator 0 has kept the proofs. A liar with stolen keys could show the same, so the new key is not taken.
+#[test]
+fn a_loss_freezes_the_accounts_whose_orders_only_replaced_keys_prove() {
+    let mut doomed = Doomed::start();
+    let key = doomed.run("keygen --out new.key").done()["public_key"].take();
+    let new_key = format!("rekey 8 --public-key {}", key.as_str().unwrap());
+    for order in ["freeze 0", "freeze 4", "unfreeze 4", &new_key] {
+        doomed.run(&format!("account {order} --member 0")).done();
+    }
+    (0..3).for_each(|member| rekey(&mut doomed, member));
+    doomed.net.processes.kill_all();
+    (0..3).for_each(|member| swap_keys(&doomed, member));
+    (1..4).for_each(|its| _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))));
+    doomed.recover(&ALL);
+    let pay = |payer| doomed.run(&format!("transfer --from {payer} --to 1 --amount 1"));
+    assert_eq!([0, 4, 8].map(|payer| pay(payer).json["status"].take()), ["frozen", "settled", "frozen"]);
+    assert_ne!(doomed.run("balance 8").done()["key"], key);
 }
 
 #[test]

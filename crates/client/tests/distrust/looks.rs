@@ -106,3 +106,17 @@ async fn known_bug_a_client_that_hears_only_old_machines_believes_them() {
     net.chain.lock().give_up_all();
     assert!(!is_misled(&net).await, "the old machines are believed");
 }
+
+/// A known issue. Members 0 and 1 have retired, and member 2 is the one of the other five that may lie. The client hears
+/// just what it would if nobody had retired, and four validators were out of its reach.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two leavers and one liar are believed")]
+async fn known_bug_a_client_that_hears_only_liars_takes_leavers_for_witnesses() {
+    tick_while_idle();
+    let mut conducts = [Distant; 7];
+    conducts[..3].fill(SettlesAndRefuses(switchyard_api::Cause::Expired));
+    let net = Fakes::start(&conducts);
+    let answer = net.client.submit(&net.payment(5, None), None).await;
+    let has_expired = answer.is_err_and(|error| error.is_refusal(switchyard_api::Cause::Expired));
+    assert!(!has_expired, "two leavers and one liar are believed");
+}

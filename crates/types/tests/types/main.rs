@@ -13,6 +13,7 @@ mod history;
 mod line_receipts;
 mod merkle;
 mod network;
+mod orders;
 mod partings;
 mod standing;
 mod succession;

@@ -11,12 +11,6 @@ type Order = (ValidatorId, StandingOrder);
 ///
 /// Freezes come first. They are small, so one also stands in for each new key that finds no room, and no replaced key pays.
 pub fn fit(orders: &[Order], mut room: usize) -> Vec<Order> {
-    let freeze_for = |(member, order): &Order| match *order {
-        StandingOrder::Freeze { account } | StandingOrder::Rekey { account, .. } => {
-            Some((account, (*member, StandingOrder::Freeze { account })))
-        }
-        StandingOrder::Post(_) => None,
-    };
     let mut takes_room = |bytes| room.checked_sub(bytes).map(|left| room = left).is_some();
     let mut freezes = BTreeMap::new();
     for (account, freeze) in in_turns(orders).filter_map(freeze_for) {
@@ -37,6 +31,16 @@ pub fn fit(orders: &[Order], mut room: usize) -> Vec<Order> {
     }
     kept.extend(freezes.into_values());
     kept
+}
+
+/// The freeze that this order is, or that can stand in for it.
+pub fn freeze_for((member, order): &Order) -> Option<(AccountId, Order)> {
+    match *order {
+        StandingOrder::Freeze { account } | StandingOrder::Rekey { account, .. } => {
+            Some((account, (*member, StandingOrder::Freeze { account })))
+        }
+        StandingOrder::Post(_) => None,
+    }
 }
 
 /// The member that has had the fewest bytes goes next.

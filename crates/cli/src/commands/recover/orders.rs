@@ -15,6 +15,8 @@ const PAGES_MAX: usize = 256;
 /// Something that has happened to standing orders.
 pub enum Step {
     Order(Box<OrderProof>),
+    /// Only replaced keys prove it, and too few members hold it. So a liar with those keys could have made it up.
+    Doubted(Box<OrderProof>),
     /// The loss of this handoff has kept these.
     Loss(Box<Handoff>, Salvage),
 }
@@ -45,25 +47,26 @@ pub async fn gather(
             copies.push(proof);
         }
     }
-    let believed = |(holders, copies): (ValidatorSet, Vec<OrderProof>)| {
+    let (network, handoffs) = (known.network(), known.handoffs());
+    let unpinned = known.before(known.current().epoch);
+    let judge = |(holders, copies): (ValidatorSet, Vec<OrderProof>)| {
         let is_attested = holders.len() > members.liars_max();
-        copies.into_iter().find(|proof| is_attested || proof.holds_on(known))
+        let believed = copies.iter().find(|proof| is_attested || proof.holds_on(known));
+        let proof = believed.or_else(|| copies.iter().find(|proof| proof.is_sealed_on(&unpinned)))?;
+        Some((Box::new(proof.clone()), believed.is_some()))
     };
-    let mut proofs = Vec::from_iter(shown.into_values().filter_map(believed));
-    proofs.sort_by_cached_key(|proof| proof.rank_on(known.network(), known.handoffs()));
-    let losses = known.handoffs().recoveries().filter_map(|handoff| {
+    let mut proofs = Vec::from_iter(shown.into_values().filter_map(judge));
+    proofs.sort_by_cached_key(|(proof, _)| proof.rank_on(network, handoffs));
+    let step = |(proof, is_believed)| if is_believed { Step::Order(proof) } else { Step::Doubted(proof) };
+    let losses = handoffs.recoveries().filter_map(|handoff| {
         let salvage = salvages.remove(&handoff.certificate.statement.subject)?;
         Some(Step::Loss(handoff.clone().into(), salvage))
     });
-    let mut steps = Vec::from_iter(proofs.into_iter().map(Box::new).map(Step::Order).chain(losses));
-    // A loss comes after the orders of the generation that it has ended.
+    let mut steps = Vec::from_iter(proofs.into_iter().map(step).chain(losses));
+    // The sort is stable, so a loss comes after the orders of the generations that it has ended.
     steps.sort_by_cached_key(|step| match step {
         Step::Loss(handoff, _) => handoff.header.height,
-        Step::Order(proof) => match proof.place_on(known.network(), known.handoffs()) {
-            GenerationPlace::Superseded => Height(0),
-            GenerationPlace::Earlier { last } => last.height,
-            GenerationPlace::Current | GenerationPlace::Unknown => Height(u64::MAX),
-        },
+        Step::Order(proof) | Step::Doubted(proof) => proof.ended_at(network, handoffs).0,
     });
     steps
 }

@@ -2,7 +2,7 @@
 
 use super::archive::await_archived;
 use super::fixture::*;
-use crate::decisions::{rekey, swap_keys};
+use crate::decisions::{rekey, replace_keys_of_both_kinds, swap_keys, undo_keys_of_both_kinds};
 use crate::given_up::{ALL, Doomed};
 
 const RECEIPT: &str = "receipt --from 0 --archive vault --name";
@@ -17,6 +17,18 @@ fn an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_most_keys() 
     doomed.net.processes.kill_all();
     (0..3).for_each(|member| swap_keys(&doomed, member));
     doomed.recover(&ALL);
+    archiver.await_exit().fails(2, "a recovery has given up");
+    assert!(doomed.run(&format!("{RECEIPT} n2")).exit >= 3);
+}
+
+#[test]
+fn an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_keys_of_both_kinds() {
+    let mut doomed = Doomed::start();
+    let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
+    replace_keys_of_both_kinds(&mut doomed);
+    await_archived(&mut archiver, &doomed.pay(2));
+    doomed.run(&format!("{RECEIPT} n2")).done();
+    undo_keys_of_both_kinds(&mut doomed, &ALL);
     archiver.await_exit().fails(2, "a recovery has given up");
     assert!(doomed.run(&format!("{RECEIPT} n2")).exit >= 3);
 }

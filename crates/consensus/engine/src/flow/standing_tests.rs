@@ -328,6 +328,19 @@ fn a_certified_rival_of_the_newest_block_is_a_fork_unless_a_decision_certifies_i
     }
 }
 
+/// A known issue. The recovery keeps block 1, and a sealed block 2 in place of this validator's empty proposal. Its
+/// certificate shows only a height, and would look the same if block 1 were given up too.
+#[test]
+#[should_panic(expected = "it halts for good")]
+fn known_bug_a_recovery_beyond_an_empty_proposal_strands_a_validator_whose_blocks_stand() {
+    let mut core = survivor();
+    (core.chain.tip.epoch, core.chain.tip.sequence) = (core.chain.position().epoch, Sequence(1));
+    core.chain.tree.anchor.sequence = Sequence(2);
+    let round = decision(&survivor(), &[], true).round();
+    let rival = certify(&core, (round, 3), Digest([1; 32]), 1).certificate;
+    assert!(matches!(core.chain.halt_for(&rival), Halt::Overshot { .. }), "it halts for good");
+}
+
 #[test]
 fn no_offer_that_a_known_recovery_gave_up_reaches_the_download() {
     let mut core = laggard(Height(9));

@@ -46,8 +46,14 @@ impl Findings {
             && self.sealed_losses().iter().any(|loss| loss.version >= Some(FormatVersion::V4));
         let mut salvage = Salvage { adopts_base, ..Salvage::default() };
         self.keep_seats_of(self.newest_lost().unwrap_or(&self.epochs), base, &mut salvage);
-        let room = SALVAGE_BYTES_MAX.saturating_sub(encode(&salvage).len());
-        Salvage { orders: kept::fit(&self.lost_orders(), room), ..salvage }
+        let room = |salvage: &Salvage| SALVAGE_BYTES_MAX.saturating_sub(encode(salvage).len());
+        salvage.orders = kept::fit(&self.lost_orders(), room(&salvage));
+        // A false freeze gives nobody authority. These come last, so that they crowd nothing out.
+        let doubted = self.doubted_orders();
+        let freezes = doubted.iter().filter_map(kept::freeze_for).map(|(_, freeze)| freeze);
+        let freezes = Vec::from_iter(freezes.filter(|its| !salvage.orders.contains(its)));
+        salvage.orders.extend(kept::fit(&freezes, room(&salvage)));
+        salvage
     }
 
     /// The lost chain whose keys were in force last. Keys that a chain has replaced can forge a rival of it, but that does
@@ -63,8 +69,9 @@ impl Findings {
     /// A quorum must vote after the recovery. So a validator that the quorum needs keeps its seat, and the key that it runs with.
     fn keep_seats_of(&self, lost: &EpochChain, base: Frontier, salvage: &mut Salvage) {
         let (members, model) = (self.signers.committee(), self.model_after(base));
-        let earlier =
-            Vec::from_iter(self.epochs.handoffs().iter().map(|its| self.epochs.before(its.header.epoch)));
+        // A chain that has seen every change of this one can only have gone back to an earlier key on purpose.
+        let missed = self.epochs.handoffs().iter().filter(|_| !lost.has_every_era_of(&self.epochs));
+        let earlier = Vec::from_iter(missed.map(|its| self.epochs.before(its.header.epoch)));
         let newer = |keys: fn(&EpochChain) -> &[PublicKey]| {
             let pairs = members.validators().filter_map(|its| Some((its, *keys(lost).get(its.index())?)));
             let is_old = |key| earlier.iter().chain([&self.epochs]).any(|its| keys(its).contains(&key));
@@ -161,6 +168,7 @@ impl Findings {
                 },
                 _ => None,
             },
+            Step::Doubted(_) => None,
             Step::Loss(_, kept) => {
                 kept.leavers.iter().find(|its| its.member == leaver).map(|its| its.successor)
             }
@@ -171,24 +179,37 @@ impl Findings {
     /// has dealt with the orders before it.
     fn later_steps(&self) -> impl DoubleEndedIterator<Item = &Step> {
         self.orders.iter().filter(|step| match step {
-            Step::Order(proof) => match proof.place_on(self.epochs.network(), self.epochs.handoffs()) {
-                GenerationPlace::Current => {
-                    proof.header().is_some_and(|its| its.height > self.certified.height)
+            Step::Order(proof) | Step::Doubted(proof) => {
+                match proof.place_on(self.epochs.network(), self.epochs.handoffs()) {
+                    GenerationPlace::Current => {
+                        proof.header().is_some_and(|its| its.height > self.certified.height)
+                    }
+                    GenerationPlace::Unknown => true,
+                    GenerationPlace::Earlier { .. } | GenerationPlace::Superseded => false,
                 }
-                GenerationPlace::Unknown => true,
-                GenerationPlace::Earlier { .. } | GenerationPlace::Superseded => false,
-            },
+            }
             Step::Loss(handoff, _) => !self.epochs.holds(handoff),
         })
     }
 
-    /// The last word on each subject.
+    /// The last word on each subject that is believed.
     pub(super) fn lost_orders(&self) -> Vec<(ValidatorId, StandingOrder)> {
+        self.last_words(false)
+    }
+
+    /// The last words that are not.
+    pub(super) fn doubted_orders(&self) -> Vec<(ValidatorId, StandingOrder)> {
+        let believed = self.lost_orders();
+        self.last_words(true).into_iter().filter(|its| !believed.contains(its)).collect()
+    }
+
+    fn last_words(&self, with_doubted: bool) -> Vec<(ValidatorId, StandingOrder)> {
         let (mut records, mut orders) = (BTreeMap::<_, Contact>::new(), BTreeMap::new());
         for step in self.later_steps() {
             let given = match step {
                 Step::Loss(_, kept) => kept.orders.clone(),
-                Step::Order(proof) => {
+                Step::Doubted(_) if !with_doubted => continue,
+                Step::Order(proof) | Step::Doubted(proof) => {
                     let Some((member, order)) = order_in(proof) else { continue };
                     let order = match *order {
                         MemberOrder::PostContact(ref its) => StandingOrder::Post(Contact::clone(its)),

@@ -366,6 +366,69 @@ fn a_freeze_is_kept_although_a_block_of_its_height_is_sealed() {
     assert_eq!(decision.undone.salvage.orders, [(member, StandingOrder::Freeze { account })]);
 }
 
+/// Member 0 has given these orders, and only replaced keys prove them.
+fn with_doubted(orders: Vec<MemberOrder>) -> Findings {
+    let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+    findings.signers.version = FormatVersion::V4;
+    for order in orders {
+        let Step::Order(proof) = proof_of(&findings, ValidatorId(0), order) else { unreachable!() };
+        findings.orders.push(Step::Doubted(proof));
+    }
+    findings
+}
+
+#[test]
+fn replaced_keys_neither_lift_a_freeze_nor_give_an_account_a_key() {
+    let (member, [frozen, rekeyed]) = (ValidatorId(0), [0, 4].map(AccountId));
+    let mut findings = with_doubted(vec![
+        MemberOrder::FreezeAccount { account: frozen, frozen: false },
+        MemberOrder::RekeyAccount { account: rekeyed, key: PublicKey([7; 32]) },
+    ]);
+    let freeze = proof_of(&findings, member, MemberOrder::FreezeAccount { account: frozen, frozen: true });
+    findings.orders.insert(0, freeze);
+    let freezes = [frozen, rekeyed].map(|account| (member, StandingOrder::Freeze { account }));
+    assert_eq!(findings.draft(true, 0).undone.salvage.orders, freezes);
+}
+
+/// A known issue. A liar with stolen keys could show the same proof for a record of its own making.
+#[test]
+#[should_panic(expected = "the record is undone")]
+fn known_bug_a_loss_undoes_a_record_that_only_replaced_keys_prove() {
+    let record = Contact { client_certificates: Some(Vec::new()), ..Contact::default() };
+    let findings = with_doubted(vec![MemberOrder::PostContact(record.into())]);
+    assert!(!findings.draft(true, 0).undone.salvage.orders.is_empty(), "the record is undone");
+}
+
+/// Member 1 has replaced its first operator key before the backups, and has gone back to it after them.
+#[test]
+fn a_loss_keeps_a_return_to_an_earlier_operator_key() {
+    let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+    findings.signers.version = FormatVersion::V4;
+    let (keys, first) = (TestNetwork::new(1, 1, 0), findings.epochs.operators()[1]);
+    let with_key = |chain: &EpochChain, key| {
+        let (epoch, parent) = (chain.current(), Digest([1; 32]));
+        let mut next = EpochConfig { number: epoch.epoch.next(), ..epoch.config.clone() };
+        next.operators[1] = key;
+        next.follow_by(&epoch.config, &parent, None);
+        let header = Header {
+            height: Height(epoch.epoch.0 * 8),
+            parent,
+            epoch: epoch.epoch,
+            generation: epoch.config.generation,
+            next_epoch: Some(next.into()),
+            ..findings.certified.clone()
+        };
+        let slot = Slot { kind: SEAL, round: Round(0), sequence: Sequence(1) };
+        let statement = Statement { slot, subject: parent, claim: epoch.claim_of(&header) };
+        let seal = |its| (its, epoch.sign(its, &keys.key(TestKey::Validator(its)), statement).signature);
+        let certificate = Quorum { statement, signatures: [0, 1, 2].map(ValidatorId).map(seal).into() };
+        chain.branch(&[Handoff { header, certificate }]).unwrap()
+    };
+    let kept = with_key(&findings.epochs, SecretKey::from_seed(&[9; 32]).public_key());
+    (findings.lost, findings.epochs) = (vec![with_key(&kept, first)], kept);
+    assert_eq!(findings.draft(true, 0).undone.salvage.operator_keys, [(ValidatorId(1), first)]);
+}
+
 /// Every member has posted the longest lists. Member 0 has frozen account 0, and replaced 1,000 keys. The last replaces one.
 #[test]
 fn no_members_orders_crowd_out_a_freeze_or_let_a_replaced_key_pay() {
