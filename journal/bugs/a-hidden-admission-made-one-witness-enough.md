@@ -15,3 +15,4 @@
 **Cost.** Networks whose size is a multiple of three need one more witness.
 
 **What is left.** A client that reaches only liars can be kept from several changes, or from a retirement, and so can any client for five seconds. A recent checkpoint prevents that.
+The answers are the same as if nobody had retired, so only signing the members in each attestation could help, and that was rejected above. `known_bug_a_client_that_hears_only_liars_takes_leavers_for_witnesses` shows it.

@@ -435,3 +435,17 @@ fn known_bug_a_loss_undoes_a_freeze_that_no_validator_remembers() {
     let paid = doomed.run("transfer --from 0 --to 1 --amount 1");
     assert_ne!(paid.json["status"], "settled", "the frozen account pays");
 }
+
+/// A known issue. Nothing that survives holds the order.
+#[test]
+#[should_panic(expected = "the replaced key is back")]
+fn known_bug_a_loss_undoes_an_accounts_key_that_no_validator_remembers() {
+    let mut doomed = Doomed::start();
+    let key = doomed.run("keygen --out new.key").done()["public_key"].take();
+    let rekey = format!("account rekey 8 --public-key {} --member 0", key.as_str().unwrap());
+    doomed.await_height(&doomed.run(&rekey).done()["height"]);
+    doomed.net.processes.kill_all();
+    ALL.iter().for_each(|its| _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))));
+    doomed.recover(&ALL);
+    assert_eq!(doomed.run("balance 8").done()["key"], key, "the replaced key is back");
+}

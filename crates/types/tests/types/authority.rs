@@ -183,3 +183,15 @@ fn known_bug_an_undone_newcomer_and_an_absent_founder_attest_a_given_up_chain_wi
     let proof = FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } };
     assert!(proof.check_standing(&nonce, &undone).is_err(), "the given-up chain passes for fresh");
 }
+
+/// A known issue. Founders 0 and 1 are away, and could have recovered with a lying founder, unknown to all newcomers.
+#[test]
+#[should_panic(expected = "a quorum of the present members is not enough")]
+fn known_bug_a_recovery_needs_the_memory_of_each_earlier_set_of_members() {
+    let grown = founded().with_newcomer().with_newcomer().with_newcomer();
+    let present = members(2..7).into_iter().collect();
+    assert!(
+        grown.epochs.has_every_recovery_met(present, Byzantine),
+        "a quorum of the present members is not enough"
+    );
+}

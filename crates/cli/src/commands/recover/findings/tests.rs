@@ -467,3 +467,13 @@ fn a_loss_leaves_enough_members_to_admit_another() {
     );
     assert_eq!(kept, leavers[..2]);
 }
+
+/// A known issue. Three of five run under `raft`, and the leaver is one of them. The other two are no majority of four.
+#[test]
+#[should_panic(expected = "the leaver has its seat again")]
+fn known_bug_a_loss_brings_back_a_leaver_that_its_quorum_needs() {
+    let findings = findings(5, FaultModel::Crash, Vec::new());
+    let leavers = vec![Leaver { member: ValidatorId(2), successor: None }];
+    let kept = findings.leavers_spared(leavers, [0, 1, 2].map(ValidatorId).into(), FaultModel::Crash);
+    assert!(!kept.is_empty(), "the leaver has its seat again");
+}
