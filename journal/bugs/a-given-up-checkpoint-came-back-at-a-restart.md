@@ -10,4 +10,6 @@
 
 **Test.** `a_late_validator_remembers_that_its_checkpoint_was_given_up`, for the peer's notice. It failed with the fix taken out. No test covers the early decision.
 
-**What is left.** A loss that also undoes most operator keys needs the later keys' approvals, which validators [now store and show](a-running-client-after-undone-keys.md). Only a running client's use of them has a test. If the decision's drafter knew nothing of those keys, each validator still needs the new checkpoint.
+**Both kinds of keys.** Validators now [store the later keys' approvals](a-running-client-after-undone-keys.md), which covers a loss that undoes most operator keys too. `a_late_validator_remembers_that_keys_of_both_kinds_were_given_up` was written afterwards, and passed at once.
+
+**What is left.** Each validator needs the new checkpoint if the drafter knew nothing of the later keys.

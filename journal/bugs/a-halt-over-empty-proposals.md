@@ -17,3 +17,6 @@
 **Two more cases** were fixed later. An observer now cuts its log in the same way. If the newest block shares its commit with the undone proposals, the machine takes that commit and its snapshot back too, and fetches the block again.
 `it_goes_on_after_a_loss_that_has_given_up_only_empty_proposals` and `a_block_that_shares_its_commit_with_empty_proposals_is_taken_back_and_fetched_again` failed before that.
 A validator sees only the recovery's height. So if that one commit holds a rival of the standing blocks, it is dropped, where it used to be kept for the record.
+
+**What is left.** A model found on real processes that a validator still halts if the recovery built on a sealed block in place of its empty proposal. The recovery then lies beyond its last commit, and the certificate looks the same as one that gives up its newest block.
+Cutting the log whenever it ends with an empty proposal should cure it, but would also drop more undone blocks that are now kept for the record. We have not tried that. `known_bug_a_recovery_beyond_an_empty_proposal_strands_a_validator_whose_blocks_stand` shows it.

@@ -17,6 +17,9 @@ Python's `test_a_running_client_follows_the_members_back_to_replaced_keys`.
 **Both kinds of keys.** If most members had replaced their operator keys too, no approval that the validators showed was by a key that the client trusted. Such a loss needs [approvals by the later keys](replaced-operator-keys-approved-a-recovery.md) anyway, so validators now store and show those too.
 `a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals` failed before that.
 
+**Release 0.7.0.** A model that tested this on real processes found that clients and validators of 0.7.0 stayed stuck, since they read only each member's first approval. A validator now puts the later approval first for just as many members as it takes.
+It checks those against the newest keys that it knows, so that false ones cannot hide true ones. The same test now asserts this, and failed before.
+
 **What is left.** If no survivor knows of the later keys, only the old ones sign, and their thieves could show the same. The client then needs the recovery's checkpoint, as `known_bug_a_checker_stays_on_new_keys_that_the_members_have_lost_all_trace_of` shows.
 
 **Cost.** A decision is longer, and is stored and served with its approvals. A decision file of 0.5.0 cannot be read.

@@ -10,4 +10,6 @@
 
 **Test.** `an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_most_keys`. It failed with the fix taken out.
 
-**What is left.** A loss that undoes most operator keys too needs the later keys' approvals, which validators [now store and show](a-running-client-after-undone-keys.md). Only a running client's use of them has a test. The bug stays if the decision's drafter knew nothing of those keys.
+**Both kinds of keys.** Validators now [store the later keys' approvals](a-running-client-after-undone-keys.md), which covers a loss that undoes most operator keys too. `an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_keys_of_both_kinds` was written afterwards, and passed at once.
+
+**What is left.** The bug stays if the drafter knew nothing of the later keys.
