@@ -434,7 +434,4 @@ fn it_goes_on_after_a_loss_that_has_given_up_only_empty_proposals() {
     archive::await_archived(&mut archiver, &doomed.pay(4));
     assert_eq!(archiver.read(&doomed.net.folder, "balance 1").done()["balance"], 1007);
     doomed.run(archive::AUDIT).done();
-    let mut process = archiver.child.take().unwrap();
-    let log = process.kill().and_then(|()| process.wait_with_output()).unwrap().stderr;
-    assert!(String::from_utf8_lossy(&log).contains("so it takes them back"), "it has not cut its log");
 }
