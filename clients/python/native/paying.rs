@@ -142,7 +142,7 @@ pub async fn receipt(session: Arc<Session>, scope: Scope, lookup: Lookup) -> Res
     match (session.client.receipt(scope, &lookup).await, lookup) {
         (Ok(receipt), _) => Ok(plain(session.confirmation(receipt, false))),
         (Err(lack @ (Error::Pruned { .. } | Error::MaybePruned { .. })), Lookup::Line { label, line: 0 }) => {
-            let first = first_use(&session.client, scope, &label).await?.ok_or(lack)?;
+            let first = session.client.recall(scope, &label, 0).await?.ok_or(lack)?;
             Ok(already_final(first.height, first.result.map(|result| result.outcomes().collect())))
         }
         (Err(error), _) => Err(error),

@@ -5,7 +5,7 @@
 use switchyard_types::*;
 
 use crate::witness::{Backing, unproved};
-use crate::{Answered, Cause, Client, Error, Job, Keys, Payment, ProvedLine, records};
+use crate::{Answered, Cause, Client, Error, Holder, Job, Keys, Movement, Payment, ProvedLine, records};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hold {
@@ -28,16 +28,16 @@ impl Hold {
         Some(Self { id, payer, payee, amount, until, state, placed, ended })
     }
 
-    /// Whether it has the parties and the state that follow from the `line` which has ended it.
-    fn is_ended_by(&self, line: LineRef) -> bool {
-        let &Transfer { from, to, amount, .. } = line.transfer;
-        let (state, held) = match line.detail.operation {
+    /// With the parties and the state that follow from the `line` which has ended it. None for a line that places a hold.
+    fn ended_by(self, line: LineRef) -> Option<Self> {
+        let &Transfer { from: payer, to: payee, amount, .. } = line.transfer;
+        let (state, amount) = match line.detail.operation {
             Operation::Accept { held, .. } => (HoldState::Accepted { amount }, held),
             Operation::Reject { reason, .. } => (HoldState::Rejected { reason }, amount),
-            Operation::Hold { .. } => return false,
+            Operation::Hold { .. } => return None,
             _ => (HoldState::Expired, amount),
         };
-        (self.payer, self.payee, self.amount, self.state) == (from, to, held, state)
+        Some(Self { payer, payee, amount, state, ..self })
     }
 }
 
@@ -88,7 +88,7 @@ impl Client {
                 .hasty()
                 .hold_receipt(&Hold { id, ..word })
                 .await
-                .is_ok_and(|end| word.is_ended_by(end.line()))
+                .is_ok_and(|end| word.ended_by(end.line()) == Some(word))
         {
             (hold, _) = self.unbound().hold_record(id).await.map_err(unproved)?;
         }
@@ -136,7 +136,8 @@ impl Client {
     /// Accepts or rejects a hold with its payee's key. Call it again after any error: if the hold has ended in just that
     /// way, the result is a repeat. Only [`Error::UnknownHold`] is final. The payee's feed then shows how the hold has ended.
     ///
-    /// A payee that has the line which `placed` the hold, from its feed or from a receipt, saves two reads by giving it.
+    /// A payee that has the line which `placed` the hold, from its feed or from a receipt, saves two reads by giving it. With
+    /// that line, the call also finds the end of a hold that the ledger has forgotten, unless the blocks of its time are pruned.
     pub async fn answer_hold(
         &self,
         keys: &dyn Keys,
@@ -157,17 +158,46 @@ impl Client {
             }
         };
         let Transfer { from, to, amount, .. } = placed.transfer;
+        let placing = placed.detail.operation.clone();
         let action = Action::Lines(vec![answer.line(id, placed)]);
         let sent = Answered::by(self.pay_unnamed(keys, self.terms(), &action, &[], |_| Ok(())).await?);
         if sent.outcome.is_success() {
             return Ok(sent);
         }
         // The ledger refuses a late answer as an unknown hold even if the book of names has its end.
-        let hold = self.hold(id).await.map_err(records::unread)?;
+        let hold = match (self.hold(id).await, placing) {
+            (Err(unknown @ Error::UnknownHold { .. }), Operation::Hold { until }) => {
+                let (state, placed) = (HoldState::Open, Height(0));
+                let open = Hold { id, payer: from, payee: to, amount, until, state, placed, ended: None };
+                let search = tokio::time::timeout(self.timeout, Box::pin(self.forgotten_end(open)));
+                search.await.ok().and_then(Result::ok).flatten().ok_or(unknown)?
+            }
+            (hold, _) => hold.map_err(records::unread)?,
+        };
         if (hold.payer, hold.payee, hold.amount) != (from, to, amount) {
             return Ok(sent);
         }
         Ok(self.answered_before(&hold, answer).await.unwrap_or(sent))
+    }
+
+    /// Searches the payee's movements outwards from the deadline, since an expiry comes just after it and most holds are short.
+    async fn forgotten_end(&self, open: Hold) -> Result<Option<Hold>, Error> {
+        let newest = self.latest_header().await?;
+        let deadline = self.height_before(open.until, &newest).await?.0;
+        let (mut reach, mut end) = (1, None);
+        loop {
+            let (first, last) = (deadline.saturating_sub(reach), newest.height.0.min(deadline + reach));
+            let look = |one: Movement| {
+                if one.hold == Some(open.id) && one.outcome.is_success() {
+                    end = end.or(Hold { ended: Some(one.header.height), ..open }.ended_by(one.line));
+                }
+            };
+            self.movements(Holder::Account(open.payee), Height(first)..=Height(last), look).await?;
+            if end.is_some() || (first, last) == (0, newest.height.0) {
+                return Ok(end);
+            }
+            reach *= 4;
+        }
     }
 
     /// None if its block is pruned, or if a longer wait for a source that may hold it would risk the hold's deadline.

@@ -4,7 +4,7 @@ mod renew;
 use std::path::PathBuf;
 
 use clap::ArgGroup;
-use switchyard_client::{Client, Error, NamePart};
+use switchyard_client::{Client, Error};
 use switchyard_types::*;
 
 use self::renew::Prover;
@@ -109,8 +109,8 @@ async fn by_name(client: &Client, scope: Scope, label: String, part: u32) -> Res
     let lookup = Lookup::Name { label: label.clone(), part };
     match client.receipt(scope, &lookup).await {
         Err(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => {
-            match client.name_family(&label, scope).await?.part_for(&lookup) {
-                Some(NamePart { first, .. }) => {
+            match client.recall(scope, &label, part).await? {
+                Some(first) => {
                     Summary::recalled(&label, (first.height, first.time), first.result, None, pruned)
                 }
                 None => Err(pruned.into()),

@@ -334,3 +334,48 @@ fn a_part_that_follows_a_gap_in_its_payers_records_is_not_paid_again() {
         assert_eq!(net.folder.run("balance 50").done()["balance"], 1_000_000_011);
     }
 }
+
+/// For each of a payer's `lines` under `wages`, the payers of its receipt's first two lines. None if there is no such line.
+fn payers_beside<const N: usize>(folder: &Folder, payer: u32, lines: [u32; N]) -> [Option<Vec<u32>>; N] {
+    lines.map(|line| {
+        folder.with_client(async |client, _| {
+            let lookup = Lookup::Line { label: "wages".into(), line };
+            match client.receipt(Scope::Account(AccountId(payer)), &lookup).await {
+                Err(error) if error.is_refusal(switchyard_client::Cause::NotFound) => None,
+                found => Some(
+                    found
+                        .unwrap()
+                        .entry()
+                        .submission
+                        .content
+                        .lines()
+                        .take(2)
+                        .map(|its| its.actor().0)
+                        .collect(),
+                ),
+            }
+        })
+    })
+}
+
+/// The old submission has 1,000 lines of each of its two payers.
+#[test]
+fn a_line_of_an_old_job_is_counted_among_its_payers_lines_however_a_program_cut_the_job() {
+    let mut net = unpack("0.3.0", "program");
+    net.start_all();
+    net.folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
+    net.folder.run("submit wages.csv --name wages --key firm.key").fails(1, "4000 settled");
+    assert_eq!(
+        payers_beside(&net.folder, 1, [999, 1_000, 1_999, 2_000]),
+        [Some(vec![1, 3]), Some(vec![1, 1]), Some(vec![1, 1]), None]
+    );
+}
+
+/// Account 5's second line is in part 3, and it has no record of part 1.
+#[test]
+fn a_line_that_follows_a_gap_in_its_payers_records_has_its_receipt() {
+    let mut net = unpack("0.6.0", "gap");
+    net.start_all();
+    net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
+    assert_eq!(payers_beside(&net.folder, 5, [1]), [Some(vec![5, 5])], "the line is not found");
+}

@@ -207,10 +207,14 @@ fn lists_that_a_program_sent_under_the_old_release_are_reported_as_they_were_pai
     switchyard_client::key_file::write(&folder.path("firm.key"), &[7; 32]).unwrap();
     let gained = |payee| number(&folder.run(&format!("balance {payee}")).done()["balance"]) - 1_000_000_000;
     folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
-    folder
-        .run("submit wages.csv --name wages --key firm.key")
-        .fails(4, "Those lines of the file are 2002-4001");
-    assert_eq!(gained(50), 2_000);
+    // The sample is over a week old, so the command also warns that its name had lapsed.
+    let wages = folder.run("submit wages.csv --name wages --key firm.key");
+    wages.fails(1, "those earlier lines were not paid now");
+    let lines = wages.json["lines"].as_array().unwrap();
+    assert!(lines.iter().all(|line| line["status"] == "settled"));
+    let old = lines.iter().filter(|line| line["id"] == lines[0]["id"]);
+    assert!(old.map(|line| number(&line["line"])).eq(2..=2_001), "only the first half was paid before");
+    assert_eq!((lines.len(), number(&wages.json["repeats"]), gained(50)), (4_000, 2_000, 4_000));
 
     folder.write("short.csv", "from,to,amount\n1,2,100\n3,777777,700\n");
     assert_eq!(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use rustix::process::Signal;
-use switchyard_client::{Cause, Client, Network, Options, now};
+use switchyard_client::{Cause, Client, Job, Network, Options, now};
 use switchyard_types::*;
 
 use crate::calendar::{Calendar, DAY, OPENING, PAYERS};
@@ -170,6 +170,32 @@ fn names_refused(calendar: &Calendar) -> u64 {
     (0..4).map(|validator| calendar.net.metric(ValidatorId(validator), "names_refused_total")).max().unwrap()
 }
 
+/// Account 4 is out of names. The first run is killed after its claims and account 0's payment.
+fn a_rerun_makes_the_final_claim(calendar: &Calendar) {
+    calendar.net.folder.with_client(async |client, keys| {
+        // Its ids then take the network's time.
+        client.latest_header().await.unwrap();
+        let line =
+            |from| Transfer { from: AccountId(from), to: AccountId(20), amount: 1, reference: String::new() };
+        let job = Job::new("fees", [0, 4].map(line));
+        client.begin(&job).await.unwrap().claim(&keys).await.unwrap();
+        let (name, action) = job.cut(0..1).unwrap();
+        let first = client.sign_with(client.terms(), &*keys, Some(name), action).await.unwrap();
+        client.submit(&first, None).await.unwrap();
+    });
+    let has_final_claim = || {
+        let name = claim_label("fees", FINAL_CLAIM);
+        calendar.net.folder.with_client(async |client, _| {
+            client.name_states(&name, None, &[Scope::Account(AccountId(4))]).await.unwrap()
+                != [NameState::Unused]
+        })
+    };
+    assert!(!has_final_claim());
+    calendar.write_file("fees.csv", [(0, 20, 1), (4, 20, 1)]);
+    calendar.run("submit fees.csv --name fees").fails(1, "1 not sent");
+    assert!(has_final_claim(), "a rival stays undecided until midnight");
+}
+
 /// Accounts 0 and 4 are at one member.
 #[test]
 fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
@@ -226,6 +252,7 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
     calendar.write_file("3.csv", [(4, 6, 1), (3, 7, 700)]);
     assert!(has_lost(&calendar.run("submit 3.csv --name bonus").json["error"]));
     assert_eq!([6, 7].map(|payee| calendar.balance(payee) - OPENING), [10, 700]);
+    a_rerun_makes_the_final_claim(&calendar);
     calendar.net.folder.write("net.csv", "account,net\n4,-10\n8,10\n");
     calendar.run("deal make deal --from net.csv --expires-in 900").done();
     calendar.run("deal join deal --account 4").done();

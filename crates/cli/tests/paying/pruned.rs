@@ -136,3 +136,15 @@ fn a_half_paid_job_whose_pruned_submissions_had_several_payers_is_finished_after
     folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
     folder.run("submit wages.csv --name wages --key firm.key --results results.csv").done();
 }
+
+/// Release 0.4.0 refused account 3's payment, and then paid it under the same name within account 1's submission.
+#[test]
+fn a_pruned_refusal_that_an_old_release_may_have_paid_is_not_called_refused() {
+    let Net { folder, processes: _running } = &start_pruning(Net::unpack_of("0.4.0", "further"));
+    folder.run("transfer --from 0 --to 2 --amount 1 --name imported").done();
+    folder.run("transfer --from 0 --to 99999 --amount 1 --name new").fails(1, "");
+    prune(folder);
+    folder.run("receipt --from 3 --name invoice").fails(4, "may have paid the name later");
+    let new = folder.run("receipt --from 0 --name new");
+    assert!(new.exit == 1 && new.json["status"].is_string(), "{new:?}");
+}

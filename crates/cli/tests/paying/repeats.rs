@@ -1,8 +1,9 @@
 //! Calls without a name that are made again.
 
-use switchyard_client::{Client, HoldAnswer, Network, Options, now};
+use switchyard_client::{Client, Error, HoldAnswer, Holder, Movement, Network, Options, now};
 use switchyard_types::*;
 
+use crate::calendar::{Calendar, DAY};
 use crate::fixture::Net;
 use crate::{OPENING, balance, new_key};
 
@@ -46,4 +47,41 @@ fn a_client_that_is_bound_to_one_validator_signs_an_expired_payment_anew() {
         client.pay_unnamed(&keys, client.terms(), &action, &stored, |_| Ok(())).await.unwrap();
     });
     assert_eq!(balance(&net.folder, 5), OPENING + 100);
+}
+
+#[test]
+fn a_payee_that_has_the_placing_line_hears_how_a_forgotten_hold_has_ended() {
+    let mut calendar = Calendar::start(None);
+    for answer in [Some("accept"), Some("reject --reason AC04"), None] {
+        let placed = calendar.run("hold place --from 1 --to 2 --amount 70 --expires-in 600").done();
+        answer.map(|answer| {
+            calendar.run(&format!("hold {answer} {}", placed["hold"].as_str().unwrap())).done()
+        });
+    }
+    calendar.pass(DAY / 24);
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    calendar.pass(DAY / 24);
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    with_client(&calendar.net, None, async |client, keys| {
+        let (newest, mut holds, mut ends) =
+            (client.latest_header().await.unwrap().height, Vec::new(), Vec::new());
+        let note = |one: Movement| {
+            holds
+                .extend(one.hold.filter(|_| one.outcome == Outcome::Held).map(|id| (id, one.line.to_line())));
+        };
+        client.movements(Holder::Account(AccountId(2)), Height(1)..=newest, note).await.unwrap();
+        let accept =
+            async |id, line| client.answer_hold(&keys, id, Some(line), HoldAnswer::Accept(None)).await;
+        for (id, line) in holds.clone() {
+            assert!(matches!(client.hold(id).await, Err(Error::UnknownHold { .. })));
+            let answered = accept(id, line).await.unwrap();
+            ends.push((answered.outcome, answered.repeat));
+        }
+        assert_eq!(
+            ends,
+            [(Outcome::Settled, true), (Outcome::AlreadyRejected, false), (Outcome::DeadlinePassed, false)]
+        );
+        let never_placed = accept(Digest([7; 32]), holds.remove(0).1).await;
+        assert!(matches!(never_placed, Err(Error::UnknownHold { .. })), "{never_placed:?}");
+    });
 }

@@ -43,7 +43,7 @@ fn kept_results(client: &Client, scope: Scope, first: &FirstUse) -> Option<Vec<L
     Some(kept.outcomes().zip(0..).map(result).collect())
 }
 
-fn results_of_actor(receipt: &Confirmation, actor: Scope) -> Vec<LineResult> {
+pub(super) fn results_of_actor(receipt: &Confirmation, actor: Scope) -> Vec<LineResult> {
     let action = &receipt.entry().submission.content.action;
     LineResult::of_receipt(receipt, true)
         .filter(|line| actor_at(action, line.position as usize) == actor)

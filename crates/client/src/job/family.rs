@@ -1,7 +1,6 @@
 //! A name together with those that follow from it. Whoever reports on a name, or retries it, must read them all.
 
 use futures_util::future::try_join;
-use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 use switchyard_types::*;
 
 use crate::names::history_unknown;
@@ -86,23 +85,6 @@ impl NameFamily {
                 let rest = self.rest.iter().flat_map(|rest| cuts(rest_label(&self.label), rest));
                 name.parts.iter().zip(0..).map(old).chain(rest).collect()
             }
-        }
-    }
-
-    /// The part that a `lookup` by this name means. An old part whose results were not kept is taken to be full.
-    pub fn part_for(&self, lookup: &Lookup) -> Option<NamePart> {
-        let (mut parts, mut end) = (self.parts().into_iter(), 0);
-        match *lookup {
-            Lookup::Id(_) => None,
-            Lookup::Name { part, .. } => parts.nth(part as usize),
-            Lookup::Line { line, .. } => parts.find(|part| {
-                end += part
-                    .first
-                    .result
-                    .as_ref()
-                    .map_or(SUBMISSION_TRANSFERS_MAX, |kept| kept.outcomes().count());
-                (line as usize) < end
-            }),
         }
     }
 }

@@ -8,8 +8,9 @@ use switchyard_types::limits::VERSION_1_NAME_LIFETIME;
 use switchyard_types::*;
 use tokio::time::timeout;
 
+use super::closed::results_of_actor;
 use crate::movements::Pages;
-use crate::{Client, Confirmation, Error, Holder};
+use crate::{Client, Confirmation, Error, Holder, NamePart};
 
 /// The error for a name from before the upgrade whose result cannot be found.
 pub(super) fn used(height: Height) -> Error {
@@ -18,6 +19,16 @@ pub(super) fn used(height: Height) -> Error {
          cannot be read. Only a statement from that block on shows whether it settled: do not pay it again without one"
     );
     Error::Refused { cause: Cause::Used, detail }
+}
+
+/// The error for a refusal from before the upgrade, if the blocks after it cannot be searched.
+fn may_have_paid(height: Height) -> Error {
+    let detail = format!(
+        "the first try under this name did not settle in block {height}, but an earlier release may have paid the name \
+         later, and the payer's movements of that time are pruned or could not be read in time. Only a statement from that \
+         block on shows whether it was paid: do not pay it again without one"
+    );
+    Error::Unknown { last: None, detail }
 }
 
 fn is_success(receipt: &Confirmation) -> bool {
@@ -36,9 +47,9 @@ impl Client {
             (found, Lookup::Id(_)) => return found,
             (
                 Err(Error::Refused { cause: Cause::NotFound | Cause::Malformed, .. }),
-                Lookup::Name { label, part: 1.. } | Lookup::Line { label, line: 1.. },
+                Lookup::Name { part: 1.., .. } | Lookup::Line { line: 1.., .. },
             ) => {
-                let part = self.name_family(label, scope).await?.part_for(lookup);
+                let part = Box::pin(self.part_for(scope, lookup)).await?;
                 let missing =
                     || Error::Refused { cause: Cause::NotFound, detail: "no block holds it so far".into() };
                 self.recorded_receipt(scope, &part.ok_or_else(missing)?.lookup).await?
@@ -48,6 +59,44 @@ impl Client {
         let height = first.height();
         let binding = self.binding_use(scope, first, None).await?.ok_or_else(|| used(height))?;
         Ok(Box::pin(self.use_as_further_payer(scope, &binding)).await?.unwrap_or(binding))
+    }
+
+    /// The part that a `lookup` by name means.
+    async fn part_for(&self, scope: Scope, lookup: &Lookup) -> Result<Option<NamePart>, Error> {
+        let (family, mut before) = match lookup {
+            Lookup::Id(_) => return Ok(None),
+            Lookup::Name { label, part } => {
+                return Ok(self.name_family(label, scope).await?.parts().into_iter().nth(*part as usize));
+            }
+            Lookup::Line { label, line } => (self.name_family(label, scope).await?, *line as usize),
+        };
+        for part in family.parts() {
+            let lines = match (&part.first.result, &part.lookup) {
+                (Some(kept), Lookup::Line { .. }) => kept.outcomes().count(),
+                (Some(kept), _) if family.is_claimed() => kept.outcomes().count(),
+                // Version 1 kept no results, and those of a program's submission may be of further payers' lines too.
+                _ => results_of_actor(&self.recorded_receipt(scope, &part.lookup).await?, scope).len(),
+            };
+            let Some(left) = before.checked_sub(lines) else { return Ok(Some(part)) };
+            before = left;
+        }
+        Ok(None)
+    }
+
+    /// What the ledger has kept of the submission with this number under a name, for a caller whose [receipt](Self::receipt)
+    /// is pruned. It fails with [`Error::Unknown`] for a refusal that an earlier release may have paid later.
+    pub async fn recall(&self, scope: Scope, label: &str, part: u32) -> Result<Option<FirstUse>, Error> {
+        let family = self.name_family(label, scope).await?;
+        let Some(NamePart { first, lookup }) = family.parts().into_iter().nth(part as usize) else {
+            return Ok(None);
+        };
+        let is_refused = first.result.as_ref().is_some_and(|kept| !kept.outcomes().any(Outcome::is_success));
+        match (scope, lookup) {
+            (Scope::Account(_), Lookup::Name { .. }) if is_refused && !family.is_claimed() => {
+                Err(may_have_paid(first.height))
+            }
+            _ => Ok(Some(first)),
+        }
     }
 
     /// Release 0.4.0 checked only the name of a submission's first payer. So one that was `refused` may have settled later
@@ -65,7 +114,10 @@ impl Client {
             (Scope::Account(_), Some(name @ Name { cut: Cut::Part(_), .. })) if !has_paid(refused) => {
                 let is_alike = |other: &Name| (&other.label, &other.cut) == (&name.label, &name.cut);
                 let counts = |one: &Confirmation| name_of(one).is_some_and(is_alike) && has_paid(one);
-                self.search_old_blocks(scope, refused.height(), self.latest_header().await?, counts).await
+                let (height, newest) = (refused.height(), self.latest_header().await?);
+                self.search_old_blocks(scope, height, newest, counts)
+                    .await?
+                    .ok_or_else(|| may_have_paid(height))
             }
             _ => Ok(None),
         }
@@ -133,17 +185,18 @@ impl Client {
         if counts(&first) && !self.was_freed(first.header().time) {
             return Ok(Some(first));
         }
-        self.search_old_blocks(scope, first.height(), newest, counts).await
+        Ok(self.search_old_blocks(scope, first.height(), newest, counts).await?.flatten())
     }
 
     /// Among the entries from the height `first` on that `counts` takes, the earliest that has succeeded, or else the newest.
+    /// The outer None says that they cannot all be read.
     async fn search_old_blocks(
         &self,
         scope: Scope,
         first: Height,
         newest: Header,
         counts: impl Fn(&Confirmation) -> bool + Copy,
-    ) -> Result<Option<Confirmation>, Error> {
+    ) -> Result<Option<Option<Confirmation>>, Error> {
         let holder = match scope {
             Scope::Account(account) => Holder::Account(account),
             Scope::Member(member) => Holder::Member(member),
@@ -162,7 +215,7 @@ impl Client {
         });
         match timeout(self.timeout, read).await {
             Err(_) | Ok(Err(Error::Pruned { .. } | Error::MaybePruned { .. })) => Ok(None),
-            Ok(read) => read.map(|()| binding),
+            Ok(read) => read.map(|()| Some(binding)),
         }
     }
 }

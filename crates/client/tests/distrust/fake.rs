@@ -106,6 +106,8 @@ pub enum Conduct {
     CallsNamesPaid,
     /// Says that any hold or deal has ended so, long ago.
     RecallsEnd(HoldRecord),
+    /// Has this record of any hold, and has pruned the block that placed it.
+    KeepsOnly(HoldRecord),
     /// Answers one read just before that end, and then recalls it.
     AwaitsEnd(HoldRecord),
 }
@@ -469,7 +471,9 @@ impl Validator for Service {
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
         let (height, conduct) = (request.get_ref().height, self.0.admit_read().await?);
-        if conduct == Conduct::Lacks(height) {
+        if conduct == Conduct::Lacks(height)
+            || matches!(conduct, Conduct::KeepsOnly(its) if its.placed.0 == height)
+        {
             return Err(Refusal::new(Cause::Pruned, height + 1, "there is a gap").into());
         }
         let block = self.0.block(height, conduct);
@@ -583,7 +587,11 @@ impl Validator for Service {
         if let Conduct::AwaitsEnd(end) = conduct {
             *self.0.conduct.lock() = Conduct::RecallsEnd(end);
         }
-        let end = if let Conduct::RecallsEnd(end) = conduct { bytes(&end) } else { Bytes::new() };
+        let end = if let Conduct::RecallsEnd(end) | Conduct::KeepsOnly(end) = conduct {
+            bytes(&end)
+        } else {
+            Bytes::new()
+        };
         let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
         let (height, finality) = (chain.blocks.len() as u64, bytes(&chain.blocks.last().unwrap().0));
         let proofs = vec![Bytes::new(); request.get_ref().ids.len() / size_of::<Digest>()];

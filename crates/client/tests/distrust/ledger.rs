@@ -72,6 +72,14 @@ impl Chain {
         }
     }
 
+    /// Gives the newest block the time of the one before, as if one proposal had made both.
+    pub fn share_last_time(&mut self) {
+        let [.., (_, before), (_, last)] = &mut self.blocks[..] else { panic!("it takes two blocks") };
+        last.header.time = before.header.time;
+        let header = last.header.clone();
+        self.blocks.last_mut().unwrap().0 = self.seal(&header, Round(0), VALIDATORS);
+    }
+
     pub fn receipt(&self, height: Height) -> (Finality, Inclusion) {
         let (finality, block) = self.blocks[height.0 as usize - 1].clone();
         (finality, Inclusion { height, position: 0, entry: block.entries[0].clone(), path: Vec::new() })

@@ -9,7 +9,7 @@ use switchyard_types::*;
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::{self, *};
 use crate::fake::Fakes;
-use crate::ledger::{LIARS_MAX, VALIDATORS};
+use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
 use crate::reads::three_blocks;
 
 #[tokio::test]
@@ -175,4 +175,37 @@ async fn a_block_is_given_up_only_without_validators_that_stay_away_and_may_all_
     ];
     let ends = join_all(cases.map(|(absent, observer, grace, _)| is_held(absent, observer, grace))).await;
     assert_eq!(ends, cases.map(|case| case.3));
+}
+
+/// The reference of the accept of a hold with so long to live, whose block only an observer has that pauses.
+async fn reference_of_accept(life: Duration) -> String {
+    tick_while_idle();
+    let net = Fakes::start(&[]);
+    let (payer, payee, until) = (AccountId(0), AccountId(1), now() + life);
+    let transfer = Transfer { from: payer, to: payee, amount: 5, reference: "ORDER-1".into() };
+    let action = Action::Lines(vec![Line::new(Operation::Hold { until }, transfer)]);
+    let placing = net.client.sign_with(net.client.terms(), &TEST, None, action).await.unwrap();
+    let id = placing.content.record_ids()[0].unwrap();
+    let placed = net.chain.lock().order(placing).unwrap();
+    let room = HoldRoom { member: ValidatorId(0), is_long: false, is_pooled: false, key: None };
+    let kind = HoldKind::Hold { payer, payee, amount: 5, state: HoldState::Open };
+    let record = HoldRecord { id, until, placed, ended: None, room, is_named: false, kind };
+    (0..VALIDATORS).for_each(|validator| net.set(validator, KeepsOnly(record)));
+    let client = observed(&net, &[Pauses], true).with_timeout(Duration::from_secs(600));
+    let accept = switchyard_client::HoldAnswer::Accept(None);
+    let answered = client.answer_hold(&TEST, id, None, accept).await.unwrap();
+    assert_eq!(answered.outcome, Outcome::Settled);
+    answered.line.unwrap().line().transfer.reference.clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_accept_waits_for_the_only_holder_of_its_reference() {
+    assert_eq!(reference_of_accept(Duration::from_secs(3600)).await, "ORDER-1");
+}
+
+/// A known issue. Nothing says whether the observer is back before the deadline, and an expiry would be worse.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reference is lost")]
+async fn a_late_accept_has_its_reference_although_its_only_holder_pauses() {
+    assert_eq!(reference_of_accept(Duration::from_secs(60)).await, "ORDER-1", "the reference is lost");
 }

@@ -219,3 +219,23 @@ async fn followers_that_nobody_reads_hold_up_no_other_read() {
     };
     tokio::time::timeout(Duration::from_secs(20), reads).await.expect("a read hangs");
 }
+
+/// A proposal of two blocks becomes final during the first read, so a liar can prove its first block fresh. No further
+/// block comes.
+#[tokio::test(start_paused = true)]
+async fn a_statement_on_an_idle_network_has_every_block_of_the_last_proposal() {
+    crate::clock::tick_while_idle();
+    let net = Fakes::on(crate::ledger::Chain::in_version(FormatVersion::V4), &[]);
+    net.chain.lock().order(net.payment(1, None)).unwrap();
+    let show_the_rest = async {
+        while !net.were_asked_to_close() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let chain = &mut *net.chain.lock();
+        chain.order(net.payment(2, None)).unwrap();
+        chain.share_last_time();
+    };
+    let holder = switchyard_client::Holder::Account(AccountId(1));
+    let (statement, ()) = tokio::join!(net.client.statement(holder, Timestamp(0), None), show_the_rest);
+    assert_eq!(statement.unwrap().closing.height, Height(2), "the statement is cut short");
+}

@@ -116,3 +116,16 @@ fn a_deal_that_lists_an_account_twice_is_malformed() {
         assert_eq!(chain.lines(&[join(&deal, 0)]).content.check_limits().is_ok(), is_sound);
     }
 }
+
+/// A known issue. A party that is out of names sends its line without one, and only a name keeps a deal's end for good.
+#[test]
+#[should_panic(expected = "the deal's end is forgotten")]
+fn the_end_of_a_deal_whose_lines_had_no_names_is_kept() {
+    let mut chain = Chain::of(Genesis { version: 4, ..genesis_with_currencies(8) });
+    let deal = deal(&chain, 0, [(2, -100), (3, 100)]);
+    assert_eq!([join(&deal, 2), cancel(&deal, 2)].map(|line| chain.run(line)), [Held, Released]);
+    assert!(chain.record(&deal.id()).is_some());
+    chain.wait(Duration::from_secs(76));
+    chain.settle(&[]);
+    assert!(chain.record(&deal.id()).is_some(), "the deal's end is forgotten");
+}
