@@ -13,6 +13,8 @@ If those parts hold just each payer's first lines, the others are paid under `NA
 
 **Test.** `a_half_paid_job_whose_submissions_had_several_payers_is_finished_after_the_upgrade` was the expected failure. `a_part_that_follows_a_gap_in_its_payers_records_is_not_paid_again` has a sample that validators of 0.6.0 wrote, and fails if the client asks for no next part.
 
+**A test that demanded the bug.** `lists_that_a_program_sent_under_the_old_release_are_reported_as_they_were_paid` runs the same file, and failed in CI after the fix because it still demanded the refusal. It now demands that each line is paid once, and that the first half keeps its old results.
+
 **Cost.** Each run of such a job reads all its old receipts again.
 
 **What is left.** An old record has only a hash of its part, so nothing shows a pruned part's payers and lines. A program may have cut its list in any way.

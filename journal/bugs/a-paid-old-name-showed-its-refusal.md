@@ -8,6 +8,9 @@
 
 **Fix.** After a refusal from before version 3, the client searches the payer's old movements for a paid line under the same name.
 
-**Test.** `a_refused_name_that_settled_in_another_payers_submission_is_not_called_refused`, which was an expected failure.
+That fix still gave the refusal if the movements were pruned or outlasted the timeout. The answer is now `unknown` in both cases, and says in which block the first try failed.
+The command and Python read a pruned name through `Client::recall`, which has that rule.
 
-**Cost.** Such a receipt reads the payer's movements up to the upgrade. If they are pruned or outlast the timeout, it is still the refusal's.
+**Tests.** `a_refused_name_that_settled_in_another_payers_submission_is_not_called_refused` was an expected failure. `a_pruned_refusal_that_an_old_release_may_have_paid_is_not_called_refused` has the pruned case. No test has the timeout, which takes the same path as pruned movements.
+
+**Cost.** Such a receipt reads the payer's movements up to the upgrade. Nothing tells the records of 0.4.0 from those of 0.5.0 and 0.6.0, so a pruned refusal of those is `unknown` too, unless a list had claimed the name. Repeating the payment still gives its first result.

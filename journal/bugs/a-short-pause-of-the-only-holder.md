@@ -20,6 +20,10 @@ The script is `scripts/known-issues/mended/short_pause_of_an_observer_fails_read
 
 **Cost.** While a listed observer is away, a new index that lacks pruned blocks pays nothing, and a hold whose block is pruned cannot be answered. Shortly before its deadline it is answered without its reference, since an expiry would be worse.
 
+**Why that stays.** The ledger keeps only a short mark of the reference, so the block is its only source. The client cannot know whether an absent observer returns before the deadline, so it must choose between the reference and the payment.
+A longer wait would only move that moment, and use up the minute that is left for a slow clock. A payee that gives the placing line needs no block.
+`a_late_accept_has_its_reference_although_its_only_holder_pauses` is the expected failure, and `an_accept_waits_for_the_only_holder_of_its_reference` is the same case with time to spare.
+
 **A suspicion that did not hold.** A model that compared the replaced tests saw `receipt --name` take its whole timeout beside a frozen observer. We ran blocks, receipts, old balances, statements, both feeds and a repeated payment on real processes, with one listed observer frozen.
 Each took under 2 s if one validator or a second observer held the block. A read waits out its timeout only if every other source has pruned the block, so that the frozen one is the only possible holder.
 `one_validator_that_holds_a_block_is_enough_beside_a_frozen_observer` and `one_sound_source_is_enough_whatever_an_observer_does` keep that so.

@@ -9,7 +9,7 @@ Version 3 lets a block have its parent's time, so a lying leader can date the ne
 **Fix.** From version 4 on, the ledger dates each proposal's first block at least a microsecond after its parent. If no block comes within a few seconds, a statement up to now ends just after the newest block, which is proved fresh.
 If it was to begin later than that, it begins there too, and is empty. A later start would claim an opening balance that a block in flight could still change.
 
-A model that read this fix saw that a liar could show the first block of a proposal that became final during the read, and so hide the others, which have its time. The client therefore reads the latest header once more. No test plays that liar.
+A model that read this fix saw that a liar could show the first block of a proposal that became final during the read, and so hide the others, which have its time. The client therefore reads the latest header once more. `a_statement_on_an_idle_network_has_every_block_of_the_last_proposal` plays that liar.
 
 **Rejected.** Letting readers ask for an empty block would weaken the promise that a reader changes nothing, since blocks bring a pending switch nearer.
 

@@ -11,7 +11,7 @@
 **Test.** `an_account_that_is_out_of_names_has_spare_ones_for_claims_alone` also shows the fault in version 3. `an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else` runs the command.
 
 **The loser was left undecided.** It learnt of its loss only from a payment of the winner at the payer that they share, which came after midnight. The test had been weakened to accept that.
-The winner now makes a final claim at each payer that must wait, and the test demands `conflict` again. A rerun makes that claim too if the claims show that it has won, in case the first run was killed before it. The number of spare names was doubled for that claim.
+The winner now makes a final claim at each payer that must wait, and the test demands `conflict` again. A rerun makes that claim too if the claims show that it has won, in case the first run was killed before it, and the same test shows that. The number of spare names was doubled for that claim.
 
 **Cost.** Each account can add 2,000 more names a day to the validators' disks. A file reserves its name even if all its payers are out of names.
 

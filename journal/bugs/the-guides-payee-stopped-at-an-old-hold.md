@@ -8,6 +8,9 @@
 
 **Fix.** The example goes on after that error, since a later row of its feed says how the hold ended. The documentation calls it final.
 
-**Test.** CI only compiles the example.
+That left programs which had copied the old example stuck. So `answer_hold` now takes the deadline from the placing line, and searches the payee's movements outwards from it for the line that ended the hold.
+It gives `UnknownHold` only if there is none, or if the search meets pruned blocks or outlasts the timeout.
 
-**Cost.** None.
+**Test.** `a_payee_that_has_the_placing_line_hears_how_a_forgotten_hold_has_ended` has an accepted, a rejected and an expired hold, and one that was never placed. CI only compiles the example.
+
+**Cost.** The answer to a forgotten hold takes some more reads, and at most one more timeout.

@@ -377,5 +377,8 @@ fn a_line_that_follows_a_gap_in_its_payers_records_has_its_receipt() {
     let mut net = unpack("0.6.0", "gap");
     net.start_all();
     net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
-    assert_eq!(payers_beside(&net.folder, 5, [1]), [Some(vec![5, 5])], "the line is not found");
+    assert_eq!(
+        payers_beside(&net.folder, 5, [0, 1, 2, 3]),
+        [Some(vec![1, 5]), Some(vec![5, 5]), Some(vec![5, 5]), None]
+    );
 }

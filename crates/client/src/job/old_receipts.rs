@@ -3,6 +3,8 @@
 //! Validators know only the first use of each part. But version 1 freed a name after a week, so a refused payment may have
 //! settled under the same name later. Only the payer's movements show that.
 
+use std::collections::BTreeMap;
+
 use switchyard_api::Cause;
 use switchyard_types::limits::VERSION_1_NAME_LIFETIME;
 use switchyard_types::*;
@@ -49,10 +51,9 @@ impl Client {
                 Err(Error::Refused { cause: Cause::NotFound | Cause::Malformed, .. }),
                 Lookup::Name { part: 1.., .. } | Lookup::Line { line: 1.., .. },
             ) => {
-                let part = Box::pin(self.part_for(scope, lookup)).await?;
                 let missing =
                     || Error::Refused { cause: Cause::NotFound, detail: "no block holds it so far".into() };
-                self.recorded_receipt(scope, &part.ok_or_else(missing)?.lookup).await?
+                Box::pin(self.later_part(scope, lookup)).await?.ok_or_else(missing)?
             }
             (found, _) => found?,
         };
@@ -61,26 +62,76 @@ impl Client {
         Ok(Box::pin(self.use_as_further_payer(scope, &binding)).await?.unwrap_or(binding))
     }
 
-    /// The part that a `lookup` by name means.
-    async fn part_for(&self, scope: Scope, lookup: &Lookup) -> Result<Option<NamePart>, Error> {
+    /// The receipt of the part that a `lookup` by name means.
+    async fn later_part(&self, scope: Scope, lookup: &Lookup) -> Result<Option<Confirmation>, Error> {
         let (family, mut before) = match lookup {
             Lookup::Id(_) => return Ok(None),
             Lookup::Name { label, part } => {
-                return Ok(self.name_family(label, scope).await?.parts().into_iter().nth(*part as usize));
+                let parts = self.name_family(label, scope).await?.parts();
+                let Some(part) = parts.get(*part as usize) else { return Ok(None) };
+                return self.recorded_receipt(scope, &part.lookup).await.map(Some);
             }
             Lookup::Line { label, line } => (self.name_family(label, scope).await?, *line as usize),
         };
-        for part in family.parts() {
-            let lines = match (&part.first.result, &part.lookup) {
-                (Some(kept), Lookup::Line { .. }) => kept.outcomes().count(),
-                (Some(kept), _) if family.is_claimed() => kept.outcomes().count(),
+        let mut holds_line = |lines| before.checked_sub(lines).map(|left| before = left).is_none();
+        let mut has_searched = false;
+        for NamePart { first, lookup } in family.parts() {
+            let is_old = matches!(lookup, Lookup::Name { .. });
+            if let Some(kept) = first.result.filter(|_| !is_old || family.is_claimed()) {
+                if holds_line(kept.outcomes().count()) {
+                    return self.recorded_receipt(scope, &lookup).await.map(Some);
+                }
+            } else if !has_searched {
                 // Version 1 kept no results, and those of a program's submission may be of further payers' lines too.
-                _ => results_of_actor(&self.recorded_receipt(scope, &part.lookup).await?, scope).len(),
-            };
-            let Some(left) = before.checked_sub(lines) else { return Ok(Some(part)) };
-            before = left;
+                let receipt = self.recorded_receipt(scope, &lookup).await?;
+                let own = results_of_actor(&receipt, scope).len();
+                if holds_line(own) {
+                    return Ok(Some(receipt));
+                }
+                // A payer that has shared a submission may have further parts, after a gap in their numbers.
+                has_searched = own < receipt.outcomes().len();
+                if has_searched {
+                    let mut later = self.parts_after(scope, &receipt).await?.into_iter();
+                    if let Some(part) = later.find(|part| holds_line(results_of_actor(part, scope).len())) {
+                        return Ok(Some(part));
+                    }
+                }
+            }
         }
         Ok(None)
+    }
+
+    /// The first use of each later part of an old job that concerns `scope`, in order.
+    async fn parts_after(&self, scope: Scope, part: &Confirmation) -> Result<Vec<Confirmation>, Error> {
+        let Some(Name { label, job, cut: Cut::Part(number) }) = name_of(part) else { return Ok(Vec::new()) };
+        let (mut pages, mut parts) =
+            (self.old_pages(scope, part.height(), self.latest_header().await?), BTreeMap::new());
+        let read = async {
+            while let Some((_, page)) = pages.next().await? {
+                for one in page {
+                    if let Some(name @ &Name { cut: Cut::Part(its), .. }) = name_of(&one)
+                        && (&name.label, &name.job) == (label, job)
+                        && its > *number
+                    {
+                        parts.entry(its).or_insert(one);
+                    }
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        let late =
+            |_| Error::Unavailable { detail: "the payer's old movements were not read in time".into() };
+        timeout(self.timeout, read).await.map_err(late)??;
+        Ok(parts.into_values().collect())
+    }
+
+    /// The movements of `scope` from the height `first` to the end of version 2.
+    fn old_pages(&self, scope: Scope, first: Height, newest: Header) -> Pages {
+        let holder = match scope {
+            Scope::Account(account) => Holder::Account(account),
+            Scope::Member(member) => Holder::Member(member),
+        };
+        Pages::new(self, holder, first..=self.last_block_of(FormatVersion::V2).unwrap_or(newest).height)
     }
 
     /// What the ledger has kept of the submission with this number under a name, for a caller whose [receipt](Self::receipt)
@@ -197,12 +248,7 @@ impl Client {
         newest: Header,
         counts: impl Fn(&Confirmation) -> bool + Copy,
     ) -> Result<Option<Option<Confirmation>>, Error> {
-        let holder = match scope {
-            Scope::Account(account) => Holder::Account(account),
-            Scope::Member(member) => Holder::Member(member),
-        };
-        let last = self.last_block_of(FormatVersion::V2).unwrap_or(newest).height;
-        let (mut pages, mut binding) = (Pages::new(self, holder, first..=last), None);
+        let (mut pages, mut binding) = (self.old_pages(scope, first, newest), None);
         let read = Box::pin(async {
             while let Some((_, page)) = pages.next().await? {
                 for one in page.into_iter().filter(counts) {

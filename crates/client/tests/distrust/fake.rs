@@ -431,6 +431,10 @@ impl Validator for Service {
             _ => chain.blocks.len() as u64,
         };
         let height = request.height.unwrap_or(latest);
+        let is_missing = |account: &u32| chain.ledger.account(AccountId(*account)).is_none();
+        if !request.with_missing && request.accounts.first().is_some_and(is_missing) {
+            return Err(Refusal::new(Cause::NotFound, 0, "there is no such account").into());
+        }
         let state = |account: &u32| {
             let reading = chain.ledger.read(AccountId(*account), Some(Height(height))).unwrap();
             if reading.account.is_none() {

@@ -126,6 +126,7 @@ fn the_end_of_a_deal_whose_lines_had_no_names_is_kept() {
     assert_eq!([join(&deal, 2), cancel(&deal, 2)].map(|line| chain.run(line)), [Held, Released]);
     assert!(chain.record(&deal.id()).is_some());
     chain.wait(Duration::from_secs(76));
-    chain.settle(&[]);
-    assert!(chain.record(&deal.id()).is_some(), "the deal's end is forgotten");
+    assert!(!chain.run(join(&deal, 3)).is_success());
+    let end = chain.record(&deal.id()).or(chain.ledger.end_of(&deal.id()).unwrap());
+    assert!(end.is_some(), "the deal's end is forgotten");
 }
