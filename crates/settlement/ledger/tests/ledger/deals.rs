@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_ledger::{Capacity, NameLimits};
+use switchyard_ledger::{Capacity, NameLimits, Names};
 use switchyard_types::Outcome::*;
 use switchyard_types::*;
 
