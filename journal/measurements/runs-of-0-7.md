@@ -56,6 +56,7 @@ Two runs on set 1 were too short for their surge, and a comparison of two builds
 
 - **The night needs machines that keep their cores.** On set 1, stretches of it had a p99 of about 210. Where some machines lose half their cores, a backlog builds and drains slowly or never.
 - **The release's code may be worse than 35ecb293 on starved machines.** The older build had the lower p99 on both sets, in one run on each. The noise is as large as the gap, and no change was timed by itself.
+  [A later comparison in the simulator](the-last-changes-of-0-7-on-starved-machines.md) found no harm where the network keeps up, but covered neither a backlog nor the client.
 - [Serving laggards faster](../bugs/laggards-waited-for-the-busiest.md) probably is what let all validators return on set 3. A return still takes far longer than the 3 s between the rolling upgrade's restarts, so
   about ten were down at once. The manual's steps wait for each one, and were not timed at this load.
 - We first guessed that a longer replay made the later restarts slow. But two validators came back within 8 s late in that run.
