@@ -106,6 +106,8 @@ pub enum Conduct {
     CallsNamesPaid,
     /// Says that any hold or deal has ended so, long ago.
     RecallsEnd(HoldRecord),
+    /// Has this record of any hold, and has pruned the block that placed it.
+    KeepsOnly(HoldRecord),
     /// Answers one read just before that end, and then recalls it.
     AwaitsEnd(HoldRecord),
 }
@@ -118,6 +120,7 @@ pub struct Fake {
     submissions: Mutex<usize>,
     reads: Mutex<usize>,
     closings: Mutex<usize>,
+    drips: Mutex<usize>,
     always_attests: Mutex<bool>,
     first_nonce: OnceLock<Nonce>,
     all: Arc<OnceLock<Vec<Weak<Fake>>>>,
@@ -153,6 +156,7 @@ impl Fakes {
                 submissions: Mutex::new(0),
                 reads: Mutex::new(0),
                 closings: Mutex::new(0),
+                drips: Mutex::new(0),
                 always_attests: Mutex::new(false),
                 first_nonce: OnceLock::new(),
                 all: all.clone(),
@@ -190,6 +194,11 @@ impl Fakes {
 
     pub fn reads_of(&self, validator: usize) -> usize {
         *self.validators[validator].reads.lock()
+    }
+
+    /// The most movements that the validator has dripped into one stream.
+    pub fn drips_of(&self, validator: usize) -> usize {
+        *self.validators[validator].drips.lock()
     }
 
     pub fn were_asked_to_close(&self) -> bool {
@@ -429,6 +438,10 @@ impl Validator for Service {
             _ => chain.blocks.len() as u64,
         };
         let height = request.height.unwrap_or(latest);
+        let is_missing = |account: &u32| chain.ledger.account(AccountId(*account)).is_none();
+        if !request.with_missing && request.accounts.first().is_some_and(is_missing) {
+            return Err(Refusal::new(Cause::NotFound, 0, "there is no such account").into());
+        }
         let state = |account: &u32| {
             let reading = chain.ledger.read(AccountId(*account), Some(Height(height))).unwrap();
             if reading.account.is_none() {
@@ -469,7 +482,9 @@ impl Validator for Service {
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
         let (height, conduct) = (request.get_ref().height, self.0.admit_read().await?);
-        if conduct == Conduct::Lacks(height) {
+        if conduct == Conduct::Lacks(height)
+            || matches!(conduct, Conduct::KeepsOnly(its) if its.placed.0 == height)
+        {
             return Err(Refusal::new(Cause::Pruned, height + 1, "there is a gap").into());
         }
         let block = self.0.block(height, conduct);
@@ -583,7 +598,11 @@ impl Validator for Service {
         if let Conduct::AwaitsEnd(end) = conduct {
             *self.0.conduct.lock() = Conduct::RecallsEnd(end);
         }
-        let end = if let Conduct::RecallsEnd(end) = conduct { bytes(&end) } else { Bytes::new() };
+        let end = if let Conduct::RecallsEnd(end) | Conduct::KeepsOnly(end) = conduct {
+            bytes(&end)
+        } else {
+            Bytes::new()
+        };
         let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
         let (height, finality) = (chain.blocks.len() as u64, bytes(&chain.blocks.last().unwrap().0));
         let proofs = vec![Bytes::new(); request.get_ref().ids.len() / size_of::<Digest>()];
@@ -734,8 +753,13 @@ impl Validator for Service {
         };
         let replies: Vec<_> = self.0.movement_heights(request, conduct).map(reply).map(Ok).collect();
         if conduct == Conduct::Drips {
-            let late = |reply| tokio::time::sleep(Duration::from_millis(400)).map(|()| reply);
-            return Ok(Response::new(stream::iter(replies).then(late).boxed()));
+            let fake = self.0.clone();
+            let late = move |(sent, reply)| {
+                let mut most = fake.drips.lock();
+                *most = most.max(sent + 1);
+                tokio::time::sleep(Duration::from_millis(400)).map(|()| reply)
+            };
+            return Ok(Response::new(stream::iter(replies).enumerate().then(late).boxed()));
         }
         Ok(Response::new(stream::iter(replies).boxed()))
     }
