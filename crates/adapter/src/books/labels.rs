@@ -8,6 +8,7 @@ use switchyard_client::{Error, Holder, Row};
 use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::*;
 
+use super::booked::Booked;
 use super::index::Index;
 use crate::config::DAY;
 use crate::problem::Result;
@@ -17,7 +18,7 @@ use crate::service::Adapter;
 const REACHES: [Duration; 4] = [Duration::from_mins(1), Duration::from_hours(1), DAY, HOLD_LIFE_MAX];
 
 /// For each answered hold, the line that has placed it, once that has been found.
-pub struct Placings(HashMap<HoldId, Option<Line>>);
+pub struct Placings(HashMap<HoldId, Option<Booked>>);
 
 fn answered_hold(row: &Row) -> Option<HoldId> {
     match row.line.detail.operation {
@@ -32,7 +33,7 @@ impl Placings {
     pub fn of<'a>(rows: impl IntoIterator<Item = &'a Row>, index: &Index) -> Result<Self> {
         let find = |hold| {
             let placing = index.of_hold(hold)?.into_iter().find(|booked| booked.placed_hold().is_some());
-            Ok((hold, placing.map(|booked| booked.line)))
+            Ok((hold, placing))
         };
         rows.into_iter().filter_map(answered_hold).map(find).collect::<Result<_>>().map(Self)
     }
@@ -41,21 +42,27 @@ impl Placings {
         let is_placing =
             matches!(row.line.detail.operation, Operation::Hold { .. }) && row.outcome.is_success();
         if let Some(placing) = row.hold.filter(|_| is_placing).and_then(|hold| self.0.get_mut(&hold)) {
-            *placing = Some(row.line.clone());
+            *placing = Some(row.clone().into());
         }
     }
 
-    /// Whether `row` shows a payer an answer to a hold that has not been found.
+    /// The line that has placed the hold which `row` answers.
+    pub fn behind(&self, row: &Row) -> Option<&Booked> {
+        self.0[&answered_hold(row)?].as_ref()
+    }
+
+    /// Whether `row` answers a hold that has not been found.
     fn lacks(&self, row: &Row) -> bool {
-        row.effect.posting.account == row.line.transfer.from
-            && answered_hold(row).is_some_and(|hold| self.0[&hold].is_none())
+        answered_hold(row).is_some() && self.behind(row).is_none()
     }
 
     /// Without the hold's line, the payee's row keeps the labels that the payee has written, and the payer's gets none.
     pub fn label(&self, row: &mut Row) {
-        let (reference, detail) = match answered_hold(row).and_then(|hold| self.0[&hold].clone()) {
+        let (reference, detail) = match self.behind(row).map(|placing| placing.line.clone()) {
             Some(Line { transfer, detail }) => (transfer.reference, detail),
-            None if self.lacks(row) => Default::default(),
+            None if self.lacks(row) && row.effect.posting.account == row.line.transfer.from => {
+                Default::default()
+            }
             None => return,
         };
         let LineDetail { operation, linked, .. } = row.line.detail.clone();
@@ -71,7 +78,7 @@ impl Adapter {
         account: AccountId,
         since: Timestamp,
         rows: &mut [Row],
-    ) -> Result<()> {
+    ) -> Result<Placings> {
         let (mut placings, mut until) =
             (tokio::task::block_in_place(|| Placings::of(&*rows, &self.index))?, since);
         rows.iter().for_each(|row| placings.note(row));
@@ -94,6 +101,6 @@ impl Adapter {
             until = start;
         }
         rows.iter_mut().for_each(|row| placings.label(row));
-        Ok(())
+        Ok(placings)
     }
 }

@@ -7,7 +7,7 @@ pub mod feed;
 pub mod follower;
 pub mod index;
 pub mod index_writer;
-mod labels;
+pub mod labels;
 mod likeness;
 mod past;
 pub mod payment;

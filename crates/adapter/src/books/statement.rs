@@ -3,6 +3,7 @@
 use switchyard_client::{Balance, Holder, Position, Row};
 use switchyard_types::{AccountId, Height, Timestamp};
 
+use super::labels::Placings;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::problem::{Result, require};
@@ -18,6 +19,7 @@ pub struct Statement {
     pub opening: Standing,
     pub closing: Standing,
     pub rows: Vec<Row>,
+    pub placings: Placings,
 }
 
 /// The account's money at one end of the period.
@@ -50,13 +52,13 @@ impl Adapter {
                 "the period has over {ROWS_MAX} entries, so ask for it in parts"
             );
         }
-        self.label_statement(account, since, &mut rows).await?;
+        let placings = self.label_statement(account, since, &mut rows).await?;
         let standing = |Position { time, height, balances }| Standing {
             time,
             height,
             money: balances.into_values().next().unwrap_or_default(),
         };
         let (opening, closing) = (standing(statement.opening), standing(statement.closing));
-        Ok(Statement { account, unit: self.unit(currency).await?, opening, closing, rows })
+        Ok(Statement { account, unit: self.unit(currency).await?, opening, closing, rows, placings })
     }
 }

@@ -254,3 +254,21 @@ fn a_tag_has_the_end_of_a_hold_whose_first_block_is_pruned() {
         "the hold's end is missing"
     );
 }
+
+/// A known issue: the index has only the place of the first payment, and nothing of its earlier returns.
+#[test]
+#[should_panic = "the return has counted against the second payment"]
+fn a_late_return_of_a_dropped_payment_leaves_a_later_one_with_its_tag_alone() {
+    let mut books = Books::new();
+    books.add(40, line(KEY, 0, 1), Outcome::Settled);
+    books.run_for(HISTORY);
+    assert!(!books.knows(KEY));
+    books.add(0, line(KEY, 0, 1), Outcome::Settled);
+    books.add(
+        0,
+        Line { detail: OTHER.stamp(Some(KEY), None, Operation::Pay), ..line(KEY, 1, 0) },
+        Outcome::Settled,
+    );
+    let left = books.index.returnable(KEY, AccountId(0), AccountId(1), &[]).unwrap();
+    assert_eq!(left, Some(100), "the return has counted against the second payment");
+}

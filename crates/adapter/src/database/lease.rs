@@ -34,7 +34,7 @@ fn boot() -> io::Result<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id")
 }
 
-fn files(path: &Path) -> io::Result<[(u64, i64); 2]> {
+pub(super) fn files(path: &Path) -> io::Result<[(u64, i64); 2]> {
     let of = |path: &Path| fs::metadata(path).map(|file| (file.ino(), file.ctime()));
     Ok([of(path)?, of(&path.with_extension("db-wal"))?])
 }
@@ -42,6 +42,16 @@ fn files(path: &Path) -> io::Result<[(u64, i64); 2]> {
 impl Lease {
     pub fn read(path: &Path) -> Option<Self> {
         borsh::from_slice(&fs::read(path.with_extension(NOTE)).ok()?).ok()
+    }
+
+    /// Whether the files are the writer's own, if they are `found` so and the lease's file was `written` in that second.
+    pub fn covers(&self, written: i64, found: [(u64, i64); 2]) -> bool {
+        let is_covered =
+            |time: i64| (-LAG_SECONDS_MAX..=LIFE_SECONDS).contains(&time.saturating_sub(self.taken));
+        let is_own = |(noted, found): (&(u64, i64), (u64, i64))| {
+            noted.0 == found.0 && (noted.1 == found.1 || is_covered(found.1))
+        };
+        is_covered(written) && self.files.iter().zip(found).all(is_own)
     }
 
     pub fn write(&self, path: &Path) -> io::Result<()> {
@@ -59,12 +69,7 @@ pub fn has_outlasted_the_machine(path: &Path) -> bool {
     else {
         return false;
     };
-    let is_covered =
-        |time: i64| (-LAG_SECONDS_MAX..=LIFE_SECONDS).contains(&time.saturating_sub(lease.taken));
-    let is_own = |(noted, found): (&(u64, i64), (u64, i64))| {
-        noted.0 == found.0 && (noted.1 == found.1 || is_covered(found.1))
-    };
-    lease.boot != boot && is_covered(note.ctime()) && lease.files.iter().zip(found).all(is_own)
+    lease.boot != boot && lease.covers(note.ctime(), found)
 }
 
 /// Files that somebody else may have written must not get by at a later start either.

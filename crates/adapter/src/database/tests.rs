@@ -216,3 +216,46 @@ fn a_kill_during_a_checkpoint_that_a_reader_holds_back_costs_no_check() {
     fs::remove_file(path.with_extension("db-custody")).unwrap();
     assert!(open(&path, "", TABLES).is_ok(), "it has read everything");
 }
+
+#[test]
+fn the_writers_lease_covers_the_changes_of_its_next_seconds() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, now) = (folder.path().join("own.db"), || jiff::Timestamp::now().as_second());
+    let before = now();
+    open_small(&path).unwrap().write(|transaction| transaction.execute_batch(COMMITS[0])).unwrap();
+    let lease = lease::Lease::read(&path).unwrap();
+    assert!((before..=now()).contains(&lease.taken));
+    let covers = |seconds: [i64; 2]| {
+        let mut found = lease::files(&path).unwrap();
+        found.iter_mut().zip(seconds).for_each(|(file, later)| file.1 = lease.taken + later);
+        lease.covers(lease.taken, found)
+    };
+    assert_eq!([[1, 1], [3, 3], [4, 3], [3, 4]].map(covers), [true, true, false, false]);
+}
+
+/// A known issue: the disk holds just what a loss of power leaves, but for the contents, and reading those is the check.
+/// An image of a running disk that was not taken at one moment looks the same.
+#[test]
+#[should_panic = "the older file has got by"]
+fn a_file_that_is_restored_within_its_lease_is_checked_after_a_reboot() {
+    let is_checked = reads_everything_with_older(&["db-custody", "db"], |path| restart_machine(path, -10));
+    assert!(is_checked, "the older file has got by");
+}
+
+/// A known issue: the commit changes the files' lengths and times too.
+#[test]
+#[should_panic = "the copy has gone unnoticed"]
+fn a_copy_over_the_files_during_a_commit_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("own.db");
+    let mut database = open_small(&path).unwrap();
+    let backup =
+        ["db", "db-wal"].map(|end| path.with_extension(end)).map(|file| (fs::read(&file).unwrap(), file));
+    database.write(|transaction| transaction.execute_batch(COMMITS[0])).unwrap();
+    let written = database.write(|transaction| {
+        transaction.execute_batch(COMMITS[3])?;
+        backup.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+        Ok(())
+    });
+    assert!(written.is_err() || !custody::is_unbroken(&path), "the copy has gone unnoticed");
+}

@@ -6,6 +6,7 @@ use switchyard_types::{AccountId, EffectKind, Line};
 use super::message::Ids;
 use super::xml::Writer;
 use crate::books::booked::Booked;
+use crate::books::labels::Placings;
 use crate::books::statement::Statement;
 use crate::money::Unit;
 use crate::paying::mark;
@@ -16,12 +17,10 @@ use crate::time;
 
 impl Adapter {
     /// For each row, the ids in its message, if the line may lack some of them and the adapter knows more.
-    pub(super) async fn ids_of(&self, rows: &[Row]) -> Result<Vec<Option<Ids>>> {
+    pub(super) async fn ids_of(&self, rows: &[Row], placings: &Placings) -> Result<Vec<Option<Ids>>> {
         let mut all = Vec::new();
         for row in rows {
-            let placed = row.hold.map(|hold| self.index.of_hold(hold)).transpose()?.unwrap_or_default();
-            let placed = placed.into_iter().find(|booked| booked.placed_hold().is_some());
-            let first = placed.unwrap_or_else(|| Booked::from(row.clone()));
+            let first = placings.behind(row).cloned().unwrap_or_else(|| Booked::from(row.clone()));
             let text = self.text_of(&first)?;
             let uetr = Tag(row.line.detail.tag.unwrap_or_default()).to_string();
             all.push(match text.filter(|text| may_be_cut(&row.line) || !text.contains(&uetr)) {
@@ -47,7 +46,7 @@ fn whole_reference(line: &Line) -> &str {
 
 /// `ids` is what [`Adapter::ids_of`] gives.
 pub fn statement(
-    Statement { account, unit, opening, closing, rows }: &Statement,
+    Statement { account, unit, opening, closing, rows, .. }: &Statement,
     ids: &[Option<Ids>],
 ) -> String {
     let balances = [

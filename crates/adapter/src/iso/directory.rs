@@ -176,13 +176,6 @@ impl Directory {
         self.bank(name)?.account(currency)
     }
 
-    /// The way to a bank that a paid message names. If it is no longer listed, the line's `account` may show one.
-    pub fn courier(&self, name: &str, account: AccountId) -> Result<&Arc<Courier>> {
-        self.bank_at(name, account)
-            .map(|bank| &bank.courier)
-            .or_else(|unknown| self.couriers.get(&account).ok_or(unknown))
-    }
-
     /// The bank that a paid message means by `name`, where its line has this `account`. A branch that has got a BIC of its own no
     /// longer counts as its head office. If only other adapters say that it has, it counts as unknown.
     pub fn bank_at(&self, name: &str, account: AccountId) -> Result<&Bank> {

@@ -1,14 +1,18 @@
 //! What the adapter knows of whose payment a line is. Accounts pass from bank to bank, so the line's message decides, and the
 //! directory only where that is not to be had. `journal/decisions/what-identifies-an-iso-payment.md` has the whole rule.
 
-use switchyard_client::now;
-use switchyard_types::{AccountId, Transfer};
+use std::sync::Arc;
 
-use super::directory::Directory;
+use futures_util::future::try_join_all;
+use switchyard_client::{Cause, Proofs, now};
+use switchyard_types::{AccountId, Transfer, ValidatorId};
+
+use super::courier::Courier;
+use super::directory::{Bank, Directory};
 use super::message::Instruction;
 use crate::books::booked::Booked;
 use crate::caller::Caller;
-use crate::problem::{Kind, Result};
+use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 
 pub struct Evidence {
@@ -91,6 +95,36 @@ impl Adapter {
     pub(super) async fn acts_for(&self, caller: &Caller, party: Party<'_>) -> Result<bool> {
         let accounts = [party.account, party.present.unwrap_or(party.account)];
         Ok(self.any_own(caller, &accounts).await?.is_some() && self.is_members(party.account).await?)
+    }
+
+    /// The way to a bank that a paid message names. If it is no longer listed, the line's `account` may show one.
+    pub(super) async fn courier(&self, name: &str, account: AccountId) -> Result<&Arc<Courier>> {
+        match self.reader_for(name, account).await {
+            Err(unknown) if unknown.kind == Kind::UnknownBank => {
+                self.iso.directory.couriers.get(&account).ok_or(unknown)
+            }
+            bank => Ok(&bank?.courier),
+        }
+    }
+
+    /// A head office reads the messages of an unlisted branch only at the line's member. Elsewhere, that branch had an entry of its own.
+    async fn reader_for(&self, name: &str, account: AccountId) -> Result<&Bank> {
+        let directory = &self.iso.directory;
+        let bank = directory.bank_at(name, account)?;
+        if !directory.has_entry(name) && !bank.has(account) {
+            let member = self.member_of(account).await?;
+            let members = try_join_all(bank.accounts.values().map(|its| self.member_of(*its))).await?;
+            require!(members.contains(&member), UnknownBank, "{name} is no longer in the directory");
+        }
+        Ok(bank)
+    }
+
+    /// With a proof, since an unproved read would take that member's own word. None if there is no such account.
+    pub(super) async fn member_of(&self, account: AccountId) -> Result<Option<ValidatorId>> {
+        match Box::pin(self.client.latest_account(account, Proofs::Checked)).await {
+            Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
+            read => Ok(Some(read?.1.member)),
+        }
     }
 
     pub(super) async fn is_members(&self, account: AccountId) -> Result<bool> {

@@ -156,7 +156,7 @@ impl Adapter {
         let (directory, Transfer { from, to, .. }) = (&self.iso.directory, &booked.line.transfer);
         let (time, is_settled) = (booked.time, booked.outcome == Outcome::Settled);
         let is_witnessed = async |bank: &str, account| {
-            is_settled && self.is_witnessed(&Ownership { bank: bank.into(), account, time }).await
+            is_settled && self.is_witnessed(&Ownership { bank: bank.into(), account, time }, *from).await
         };
         (directory.gave(payee, *to, time) || is_witnessed(payee, *to).await)
             && (directory.gave(payer, *from, time)

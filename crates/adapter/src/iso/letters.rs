@@ -14,6 +14,7 @@ use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::http::{Error, Json, Query, Shared};
 use crate::json::Following;
+use crate::paying::mark;
 use crate::problem::{Kind, Result};
 use crate::tag::Tag;
 use crate::time;
@@ -146,12 +147,20 @@ pub async fn get_missing(
     adapter.in_time(adapter.tenure()).await?;
     // Each new letter drops those that are `keep_days` older, so an earlier line's letter may have come and gone.
     let kept_from = time::ago(adapter.config.keeping(), Timestamp(inbox.end()? as u64));
-    for (number, proved) in inbox.missing_after(query.after.unwrap_or(0))? {
-        let Booked { height, index, time, line, .. } = &proved.booked;
+    let (after, mut last) = (query.after.unwrap_or(0), None);
+    // A line has a row for each adapter that is asked for it, and those may begin on the page before.
+    for (number, proved) in inbox.missing_after(after.saturating_sub(1))? {
+        let is_repeat = last.replace(proved.clone()).as_ref() == Some(&proved);
+        if number == after {
+            continue;
+        }
+        let Booked { height, index, time, id, line, .. } = &proved.booked;
         page.next = Some(number);
         let is_banks = |account| adapter.iso.directory.couriers.contains_key(account);
-        let is_due = *time >= kept_from && is_banks(&line.transfer.from) && is_banks(&line.transfer.to);
+        let is_due = mark::is_marked(&id.0) || is_banks(&line.transfer.from) && is_banks(&line.transfer.to);
         if is_due
+            && !is_repeat
+            && *time >= kept_from
             && caller.lists(line.transfer.to)
             && proved.stands(&adapter.client)
             && !inbox.has(&proved.booked)?

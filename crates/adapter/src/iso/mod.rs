@@ -61,7 +61,7 @@ pub struct Iso {
     for_refused: decoder::Decoder,
     recalls: recall::Recalls,
     turns: turns::Turns,
-    witnesses_turn: tokio::sync::Mutex<()>,
+    witnesses_turns: witnesses::Turns,
     certified: incoming::Certified,
     /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
     secret: [u8; 32],
@@ -93,7 +93,7 @@ impl Iso {
             for_refused: decoder::Decoder::with_threads(1),
             recalls: Default::default(),
             turns: Default::default(),
-            witnesses_turn: Default::default(),
+            witnesses_turns: Default::default(),
             certified: Default::default(),
             secret,
         })

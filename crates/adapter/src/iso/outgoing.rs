@@ -222,7 +222,7 @@ impl Adapter {
             self.keep_copy(instruction, &first.line, self.client.id_time(), is_stale).await?;
         }
         let deliver = async {
-            let courier = self.iso.directory.courier(&instruction.payee, first.line.transfer.to)?;
+            let courier = Box::pin(self.courier(&instruction.payee, first.line.transfer.to)).await?;
             self.deliver(courier, first, receipt.as_deref(), instruction.envelope()).await
         };
         match (payment.state(), first.placed_hold()) {

@@ -116,14 +116,14 @@ impl Adapter {
         Recall { ticket, booked }: Recall,
     ) -> Result<()> {
         self.iso.turns.wait(sender, Tag(ticket)).await?;
-        let (directory, has_come) = (&self.iso.directory, self.iso.inbox.has(&booked)?);
+        let has_come = self.iso.inbox.has(&booked)?;
         let Some(message) = self.text_of(&booked)? else { return Ok(()) };
         let copy = self.iso.for_peers.instruction(message.clone()).await?;
         let is_unpaid_try = self.iso.is_unpaid_try(&copy, &booked)?;
         let courier = match has_come {
-            true => directory.courier(&copy.payer, booked.line.transfer.from)?,
+            true => self.courier(&copy.payer, booked.line.transfer.from).await?,
             false if !is_unpaid_try && self.has_sent(&booked).await? => {
-                directory.courier(&copy.payee, booked.line.transfer.to)?
+                self.courier(&copy.payee, booked.line.transfer.to).await?
             }
             false => return Ok(()),
         };

@@ -185,7 +185,7 @@ impl Adapter {
                 if self.iso.is_unpaid_try(&named, &booked)? {
                     continue;
                 }
-                let Ok(courier) = self.iso.directory.courier(&named.payee, booked.line.transfer.to) else {
+                let Ok(courier) = self.courier(&named.payee, booked.line.transfer.to).await else {
                     continue;
                 };
                 is_delivered |= self.deliver(courier, &booked, None, message).await?;

@@ -26,6 +26,7 @@ use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
 use super::status::{self, Status, Transaction};
 use super::xml::Rules;
 use super::{camt, letters};
+use crate::books::labels::Placings;
 use crate::caller::Caller;
 use crate::http::{BodyRule, Error, Farewell, Holder, Path, Query, Routes, Shared, Visit};
 use crate::json::{Following, Period};
@@ -226,7 +227,7 @@ async fn get_camt_053(
     Query(Period { since, until }): Query<Period>,
 ) -> Result<impl IntoResponse> {
     let statement = adapter.statement(&caller, account, &since, until.as_deref()).await?;
-    Ok((XML, camt::statement(&statement, &adapter.ids_of(&statement.rows).await?)))
+    Ok((XML, camt::statement(&statement, &adapter.ids_of(&statement.rows, &statement.placings).await?)))
 }
 
 /// Follow an account's debits and credits, with a camt.054 for each page of its feed.
@@ -247,6 +248,7 @@ async fn get_camt_054(
     let unit = adapter.unit(adapter.own(&caller, account).await?.currency).await?;
     let page = adapter.feed(&Caller::of_account(account), query.after.as_deref(), query.wait()).await?;
     let rows = Vec::from_iter(page.entries.into_iter().map(|entry| entry.row));
-    let message = camt::notification(account, unit, &rows, &adapter.ids_of(&rows).await?);
+    let placings = Placings::of(&rows, &adapter.index)?;
+    let message = camt::notification(account, unit, &rows, &adapter.ids_of(&rows, &placings).await?);
     Ok((XML, [("switchyard-cursor", page.cursor.to_string())], message))
 }

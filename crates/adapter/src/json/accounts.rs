@@ -90,7 +90,7 @@ pub async fn get_statement(
     Path(id): Path<AccountId>,
     Query(Period { since, until }): Query<Period>,
 ) -> Result<Json<Statement>> {
-    let books::Statement { account, unit, opening, closing, rows } =
+    let books::Statement { account, unit, opening, closing, rows, .. } =
         adapter.statement(&caller, id, &since, until.as_deref()).await?;
     let position = |Standing { time, height, money }| Position {
         time: time::show(time),

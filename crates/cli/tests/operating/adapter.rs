@@ -301,3 +301,61 @@ fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     adapter.pay("rejected", &order);
     assert_eq!(doomed.run("balance 9").done()["balance"], 1100, "the rejected key has paid");
 }
+
+/// A known issue: only the block that stands can show that a line is not its own.
+#[test]
+#[should_panic(expected = "the undone line is shown as settled")]
+fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
+    let mut doomed = Doomed::of(Net::start(1_000_000));
+    let start = |doomed: &Doomed| {
+        let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
+        Adapter::start(doomed.net.folder.command(line))
+    };
+    let order = json!({"from": 2, "to": 9, "amount": "1", "currency": "XXX"});
+    let index = doomed.net.folder.path("a/data/index.db");
+    let adapter = start(&doomed);
+    adapter.pay("undone", &order).json(200);
+    adapter.get("/v1/payments/undone").json(200);
+    drop(adapter);
+    let sql = "SELECT key || ', NULL, NULL, ' || quote(line) FROM lines WHERE key NOT NULL";
+    let line: String =
+        rusqlite::Connection::open(&index).unwrap().query_row(sql, [], |row| row.get(0)).unwrap();
+    for file in ALL.map(|validator| format!("validator-{validator}/config.toml")) {
+        doomed
+            .net
+            .folder
+            .write(&file, &format!("prune_after_seconds = 1\n{}", doomed.net.folder.read(&file)));
+    }
+    doomed.recover(&ALL);
+    let recovery = tokio::runtime::Runtime::new().map(|runtime| {
+        let client = doomed.client(&runtime);
+        runtime.block_on(client.latest_header()).unwrap();
+        client.epochs().handoffs().recoveries().next().unwrap().header.height
+    });
+    let recovery = recovery.unwrap();
+
+    // The adapter follows the chain while the validators prune it, and then gets the line that release 0.7.0 kept.
+    let plant = format!(
+        "CREATE TRIGGER plant AFTER INSERT ON lines WHEN NEW.key NOT NULL BEGIN
+         INSERT OR IGNORE INTO lines VALUES (({recovery} << 16) - 1, {line}); END"
+    );
+    let adapter = start(&doomed);
+    adapter.get("/v1/payments/undone?from=2").fails(404, "not_found");
+    doomed.net.folder.write("busy.csv", &format!("from,to,amount\n{}", "0,1,1\n".repeat(260_000)));
+    doomed.run("submit busy.csv --name busy --results results.csv").done();
+    doomed.net.folder.await_status(|_| {
+        doomed.run("transfer --from 0 --to 1 --amount 1").done();
+        let read = |validator| doomed.run(&format!("block {recovery} --validator {validator}"));
+        ALL.into_iter().all(|validator| read(validator).json["error"] == "pruned")
+    });
+    adapter.get("/v1/feed?after=now").json(200);
+    drop(adapter);
+    rusqlite::Connection::open(&index).unwrap().execute_batch(&plant).unwrap();
+    let adapter = start(&doomed);
+    adapter.pay("later", &order).json(200);
+    adapter.get("/v1/payments/later").json(200);
+    drop(adapter);
+    rusqlite::Connection::open(&index).unwrap().execute_batch("DROP TRIGGER plant").unwrap();
+    let reply = start(&doomed).get("/v1/payments/undone?from=2");
+    assert_ne!(reply.status, 200, "the undone line is shown as settled");
+}

@@ -154,3 +154,79 @@ fn a_message_that_both_adapters_have_lost_comes() {
 fn a_message_comes_from_a_bic_that_its_payee_has_never_listed() {
     deliver_to_a_payee_that_lists(A, "DDDDDEFF");
 }
+
+#[test]
+fn a_message_comes_after_its_payer_has_got_another_bic_account_and_address() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    drop(banks.start(&net.folder, 1, "b"));
+    expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
+    let mut moved = Banks::new();
+    banks.directory = moved.entry_with("DDDDDEFF", 8) + &banks.entry(B, 1);
+    moved.directory = banks.directory.clone();
+    let (_a, b) = (moved.start(&net.folder, 0, "a"), banks.start(&net.folder, 1, "b"));
+    await_letter(&b, &mut "0".into(), &uetr(1));
+}
+
+fn missing(bank: &super::service::Http) -> Vec<serde_json::Value> {
+    bank.get("/v1/iso20022/missing").json(200)["payments"].as_array().unwrap().clone()
+}
+
+#[test]
+fn a_message_from_an_account_that_its_payee_has_never_listed_is_missing_once() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
+    // Either of two adapters at the payer's member may have it.
+    let other = Banks::new().entry_with(C, 16);
+    banks.directory = banks.entry_with(A, 8) + &banks.entry(B, 1) + &other;
+    let b = banks.start(&net.folder, 1, "b");
+    assert_eq!(eventually(|| Some(missing(&b)).filter(|all| !all.is_empty())).len(), 1);
+}
+
+/// A known issue: the inbox may have had the older message, and have dropped it.
+#[test]
+#[should_panic(expected = "the older message is left out")]
+fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing() {
+    use crate::calendar::{Calendar, DAY};
+
+    let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
+    banks.directory = banks.entry_with(A, 0).replace("EUR", "XXX");
+    let start = |calendar: &Calendar, dir: &str| {
+        let briefly = |line: &str| {
+            calendar.net.folder.write(&format!("{dir}/adapter.toml"), "keep_days = 7");
+            calendar.command(line)
+        };
+        banks.start_by(briefly, &calendar.net.folder, 0, dir)
+    };
+    let pay = |bank: &super::service::Http, number| {
+        expect(&send(bank, &pacs_009(A, A, &uetr(number)).replace("EUR", "XXX")), PAID)
+    };
+    pay(&start(&calendar, "first"), 1);
+    let standby = start(&calendar, "standby");
+    eventually(|| missing(&standby).pop());
+    drop(standby);
+    calendar.pass(8 * DAY);
+    let standby = start(&calendar, "standby");
+    assert_eq!(missing(&standby).len(), 1);
+    pay(&standby, 2);
+    await_letter(&standby, &mut "0".into(), &uetr(2));
+    assert!(!missing(&standby).is_empty(), "the older message is left out");
+}
+
+#[test]
+fn a_member_that_has_retired_is_no_witness() {
+    use switchyard_harness::testnet::Spec;
+
+    let (mut spec, mut banks) =
+        (Spec::local(5, 40, "pbft", switchyard_types::FaultModel::Byzantine).unwrap(), Banks::new());
+    spec.test.opening_balance = OPENING;
+    let mut net = crate::fixture::Net::write(&spec);
+    net.start_all();
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let [a, _c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    banks.directory = banks.directory.replace("XXX = 1", "XXX = 11");
+    net.folder.run("member now --retire 2 --successor 3").done();
+    let b = banks.start(&net.folder, 1, "b");
+    let reply = send(&a, &pacs_009(A, B, &uetr(1)).replace("EUR", "XXX"));
+    expect(&reply, PAID);
+    assert_eq!(inbox(&b, "after=0")["letters"], serde_json::json!([]), "the leaver's word has counted");
+}

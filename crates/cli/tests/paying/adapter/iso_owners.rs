@@ -194,3 +194,83 @@ fn a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic() {
     let reply = eventually(|| Some(send(&b, &back)).filter(|reply| !reply.contains(PENDING)));
     assert!(!reply.contains("RJCT"), "the paid return is rejected");
 }
+
+/// A known issue: the directory changes just as it does when a bank gets a new BIC, and that bank's `TxId` must not pay again.
+#[test]
+#[should_panic(expected = "the newcomer is taken for the leaver")]
+fn a_new_bank_with_a_leavers_account_has_transaction_ids_of_its_own() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let [_, newcomers] = [A, NEW].map(|bic| {
+        banks.directory = banks.entry(bic, 0) + &banks.entry(B, 1);
+        let [a, _b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        send(&a, &pacs_009(bic, B, &element("TxId", "1")))
+    });
+    assert!(!newcomers.contains(&rejected("AM05")), "the newcomer is taken for the leaver");
+}
+
+#[test]
+fn the_message_of_a_former_branch_does_not_go_to_its_head_office_at_another_member() {
+    const BRANCH: &str = "AAAADEFF123";
+    let (net, mut banks) = (start_net(), Banks::new());
+    banks.directory = banks.entry_with(BRANCH, 0) + &banks.entry_with(B, 1);
+    let [branch, b] = [(0, "branch"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let to_branch = pacs_009(B, BRANCH, &uetr(1));
+    pay_and_deliver(&b, &to_branch);
+    pay_and_deliver(&branch, &pacs_009(BRANCH, B, &uetr(2)));
+    drop((branch, b));
+
+    let head_office = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    head_office.set_nonblocking(true).unwrap();
+    let address = head_office.local_addr().unwrap();
+    banks.directory = banks.entry_with(B, 1)
+        + &format!("[[banks]]\nbic = '{A}'\naccounts.EUR = 2\nadapter = 'http://{address}'");
+    let b = banks.start(&net.folder, 1, "b");
+    let peer = b.with("content-type", "application/octet-stream");
+    let index = rusqlite::Connection::open_with_flags(
+        net.folder.path("b/data/index.db"),
+        rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY,
+    )
+    .unwrap();
+    let mut lines = index.prepare("SELECT line FROM lines WHERE coalesce(key, tag) NOT NULL").unwrap();
+    let lines = Vec::from_iter(lines.query_map([], |row| row.get::<_, Vec<u8>>(0)).unwrap().flatten());
+    assert_eq!(lines.len(), 2);
+    for line in lines {
+        let reply = peer.call("POST", "/v1/peer/recalls", &[&[0; 16], &line[..]].concat()).unwrap();
+        assert!(head_office.accept().is_err(), "a recall has sent the message to the head office");
+        expect(&reply.body, "unknown_bank");
+    }
+    let key = hex::decode(uetr(1).replace("UETR", "").replace(['<', '/', '>', '-'], "")).unwrap();
+    assert_eq!(peer.call("POST", "/v1/peer/reminders", &key).unwrap().status, 404);
+    assert!(head_office.accept().is_err(), "a reminder has sent the message to the head office");
+}
+
+#[test]
+fn an_old_statement_gives_no_uetr_that_an_instant_payment_never_had() {
+    let (mut calendar, mut banks, ids) = (Calendar::start(None), Banks::new(), element("TxId", "1"));
+    banks.directory = (banks.entry_with(A, 0) + &banks.entry_with(B, 1)).replace("EUR", "XXX");
+    let start = |calendar: &Calendar, member, dir| {
+        banks.start_by(|line| calendar.command(line), &calendar.net.folder, member, dir)
+    };
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| start(&calendar, member, dir));
+    let paying = hold(&a, &b, pacs_008(A, B, &ids).replace("EUR", "XXX"));
+    let held = inbox(&b, "after=0")["letters"][0]["height"].take();
+    let between = calendar.run("transfer --from 8 --to 9 --amount 1").done()["height"].take();
+    assert!(between.as_u64().unwrap() > held.as_u64().unwrap());
+    let between = calendar.run(&format!("block {between}")).done()["time"].take();
+    expect(&send(&b, &pacs_002("ACCP", &[&original(&ids), &agents(B, A)])), PAID);
+    expect(&paying.join().unwrap(), PAID);
+    drop((a, b));
+    for _ in 0..2 {
+        calendar.pass(60 * DAY);
+        calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    }
+    for (member, dir) in [(0, "a-standby"), (1, "b-standby")] {
+        let standby = start(&calendar, member, dir);
+        for since in ["2020-01-01", between.as_str().unwrap()] {
+            let statement =
+                standby.get(&format!("/v1/iso20022/accounts/{member}/statement?since={since}")).body;
+            expect(&statement, "<Ntry>");
+            assert!(!statement.contains("<UETR>"), "the statement invents a UETR");
+        }
+    }
+}

@@ -279,3 +279,24 @@ fn a_new_index_pays_no_old_key_while_it_reads_them() {
 fn a_new_index_pays_a_new_key_while_it_reads_old_ones() {
     assert_eq!(pay_while_reading("new").0[1], 200, "the new key waits");
 }
+
+/// A known issue: an idle network commits nothing either, and only a submission tells the two apart.
+#[test]
+#[should_panic(expected = "the adapter calls itself ready")]
+fn an_adapter_is_not_ready_on_a_network_that_proves_its_latest_block_but_commits_nothing() {
+    let mut calendar = Calendar::of(start_net());
+    let adapter = start_adapter(&calendar.net.folder, 0, "a");
+    adapter.pay("first", &order(0, 1, "0.01")).json(200);
+    calendar.net.processes.kill_all();
+    for (validator, days) in (0..4).zip(0..) {
+        calendar.ahead = days * DAY;
+        calendar.start_one(switchyard_types::ValidatorId(validator));
+    }
+    eventually(|| (adapter.get("/v1/accounts/0").status == 200).then_some(()));
+    assert_ne!(calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3").exit, 0);
+    let is_ready = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        adapter.get("/v1/status").status == 200
+    };
+    assert!(!(0..600).any(is_ready), "the adapter calls itself ready");
+}
