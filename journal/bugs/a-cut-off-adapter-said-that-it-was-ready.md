@@ -17,3 +17,6 @@ The status is 503 while the last check of the fence and the index has failed, or
 ## What it costs, and what is left
 
 The adapter makes one more proved read each second. A network that proves its latest block but commits nothing shows only once a payment has been given up.
+
+An idle network commits nothing either, so only a submission tells the two apart. We weighed a trial order from each adapter every few seconds, and rejected it, since no network with an adapter would ever be idle again.
+`an_adapter_is_not_ready_on_a_network_that_proves_its_latest_block_but_commits_nothing` is the expected failure.

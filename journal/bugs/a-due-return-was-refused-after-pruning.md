@@ -17,3 +17,6 @@ The lines are taken in order, and a return counts only against what was paid bef
 ## What it costs, and what is left
 
 If the first payment's return comes after the second payment, nothing says which it returns. It then counts against the second, which errs on the side of returning less.
+
+We weighed using the place that the index keeps of a dropped key to read the first payment again. That gives its amount, but not its earlier returns, which have keys of their own. A return that then counted against
+the first payment could let more go back than was paid. `a_late_return_of_a_dropped_payment_leaves_a_later_one_with_its_tag_alone` is the expected failure.

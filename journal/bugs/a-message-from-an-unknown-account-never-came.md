@@ -18,3 +18,7 @@ So the payee asks all adapters, and believes those of more members than can lie.
 
 **What is left.** With fewer witnesses, an honest payer looks like one that lies. The expected failures `a_message_comes_to_an_account_that_its_payee_has_never_listed` and `a_message_comes_from_a_bic_that_its_payee_has_never_listed` show it.
 If neither account is known, only a marked line is asked for, as `scripts/known-issues/mended/iso_message_between_two_new_accounts.py` shows. For a line of 0.7.0, the paying bank must send the message again.
+
+**A third fix.** `/v1/iso20022/missing` now lists such a line if its id has the adapters' mark, since that says that it has a message. It lists it once, however many adapters are asked for it.
+`a_message_from_an_account_that_its_payee_has_never_listed_is_missing_once` fails with the program from before. Any payer can forge a mark, and so put its own payment on the list.
+A line of 0.7.0 looks like a customer's, and stays off the list. So does a line for which there is no adapter to ask.

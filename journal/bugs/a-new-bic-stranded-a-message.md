@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**What is left.** If the address changes too, the bank must send the message again.
+**If the address changes too.** This was listed as open, but [a later fix](a-message-from-an-unknown-account-never-came.md) had cured it: the payee asks every listed adapter at the paying account's member.
+`a_message_comes_after_its_payer_has_got_another_bic_account_and_address` passed without any further change.

@@ -22,3 +22,5 @@ Each query makes two more calls of `stat`. The adapter needs a restart after any
 
 Together with the other changes since 0.7.0, a payment in JSON took 104 to 112 µs of the adapter's processor time, against 62 to 73 µs before. Those were three alternating runs each of 60,000 payments, over 1,000 connections
 of HTTP/1.1 on a crowded machine. The rate was no lower, at 8,800 to 10,700 a second against 7,400 to 8,300. The share of each change was not measured.
+
+`a_copy_over_the_files_during_a_commit_is_noticed` is the expected failure for the copy within a commit. The commit changes the same lengths and times, so only reading the files again after each commit would show the copy.

@@ -10,4 +10,6 @@
 
 **Test.** Its expected failure is beside `a_statement_without_the_message_gives_no_uetr_that_the_payment_never_had`.
 
-**Also open.** A model found on real processes that a pacs.008 is shown by its accept, which has no mark, once the index has dropped its hold. `scripts/known-issues/open/iso_old_statement_invents_a_uetr.py` shows it. There has been no attempt yet. `label_statement` finds the placing line, and could keep its id.
+**A second fix.** A model found on real processes that a pacs.008 was shown by its accept, which has no mark, once the index had dropped its hold. A statement already looked for the hold's line, to label the payer's entry.
+It now does so for the payee too, and takes the mark from that line. `an_old_statement_gives_no_uetr_that_an_instant_payment_never_had` fails with the program from before, and replaces the tester's script.
+A payee's old statement may now read earlier blocks, as a payer's did. The tag still shows as a UETR if the hold's block is pruned everywhere, or in a camt.054 if the index begins between the hold and its accept.

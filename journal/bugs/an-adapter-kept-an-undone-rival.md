@@ -19,3 +19,6 @@ Going back to the last matching block at each start was rejected, since a quiet 
 ## What it costs, and what is left
 
 Each start reads at least one block for each recovery within the index. A rival's lines that 0.7.0 has kept stay if the standing blocks have been pruned everywhere, or if a second loss has given up that recovery itself. Removing `index.db` cures both.
+
+We weighed dropping every line just before a recovery whose block cannot be read again. That would also drop the lines that stand, and their keys would pay twice.
+`the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned` is the expected failure. It plants the line too, and the case of a second loss has no test.

@@ -37,3 +37,6 @@ since a script that kills and restores would look the same. `a_kill_during_a_che
 
 An adapter with 10,000 keys also takes some seconds to raise its fences. Only a key can raise its own, so that takes an order for each. Paying before all are raised would let an older adapter pay the same idempotency key from an account with another key.
 One fence for a whole member would let any of its keys stop all others. `a_first_payment_waits_only_for_the_fence_of_its_own_key` is expected to fail.
+
+`a_file_that_is_restored_within_its_lease_is_checked_after_a_reboot` is the expected failure for a restore that the lease covers, and an uneven image leaves the same files. Only their contents differ from what a loss of power leaves,
+so the only cure is the whole check after every power cut. `the_writers_lease_covers_the_changes_of_its_next_seconds` takes the lease that a writer has stored, and tries files that changed just within it and just after it.

@@ -11,3 +11,6 @@
 **Test.** `scripts/known-issues/mended/iso_missing_lists_messages_that_were_read_long_ago.py` was an expected failure.
 
 **Cost.** So old a message is not listed even if it has never come. The adapter still asks for it, so fast clocks lose none.
+
+**What is left.** `a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing` is the expected failure for that cost. A cure needs a record of the dropped letters that lasts as long as the index.
+The inboxes of 0.7.0 have none, so their read messages would be listed again. We weighed that and wrote no code for it.
