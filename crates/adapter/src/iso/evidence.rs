@@ -8,11 +8,11 @@ use switchyard_client::{Cause, Proofs, now};
 use switchyard_types::{AccountId, Transfer, ValidatorId};
 
 use super::courier::Courier;
-use super::directory::{Bank, Directory};
+use super::directory::Directory;
 use super::message::Instruction;
 use crate::books::booked::Booked;
 use crate::caller::Caller;
-use crate::problem::{Kind, Result, require};
+use crate::problem::{Kind, Result};
 use crate::service::Adapter;
 
 pub struct Evidence {
@@ -99,24 +99,23 @@ impl Adapter {
 
     /// The way to a bank that a paid message names. If it is no longer listed, the line's `account` may show one.
     pub(super) async fn courier(&self, name: &str, account: AccountId) -> Result<&Arc<Courier>> {
-        match self.reader_for(name, account).await {
-            Err(unknown) if unknown.kind == Kind::UnknownBank => {
-                self.iso.directory.couriers.get(&account).ok_or(unknown)
-            }
-            bank => Ok(&bank?.courier),
-        }
-    }
-
-    /// A head office reads the messages of an unlisted branch only at the line's member. Elsewhere, that branch had an entry of its own.
-    async fn reader_for(&self, name: &str, account: AccountId) -> Result<&Bank> {
         let directory = &self.iso.directory;
-        let bank = directory.bank_at(name, account)?;
-        if !directory.has_entry(name) && !bank.has(account) {
-            let member = self.member_of(account).await?;
-            let members = try_join_all(bank.accounts.values().map(|its| self.member_of(*its))).await?;
-            require!(members.contains(&member), UnknownBank, "{name} is no longer in the directory");
+        let named = directory.bank_at(name, account);
+        if let Ok(bank) = named
+            && (directory.has_entry(name) || bank.has(account))
+        {
+            return Ok(&bank.courier);
         }
-        Ok(bank)
+        // Another's adapter stands in only at the line's member. A head office elsewhere must not read a former branch's messages.
+        let member = self.member_of(account).await?;
+        for courier in named.map(|bank| &bank.courier).into_iter().chain(directory.couriers.get(&account)) {
+            let behind = directory.banks().filter(|bank| Arc::ptr_eq(&bank.courier, courier));
+            let accounts = Vec::from_iter(behind.flat_map(|bank| bank.accounts.values().copied()));
+            if try_join_all(accounts.into_iter().map(|its| self.member_of(its))).await?.contains(&member) {
+                return Ok(courier);
+            }
+        }
+        Err(Kind::UnknownBank.because(format!("{name:.40} is no longer in the directory")))
     }
 
     /// With a proof, since an unproved read would take that member's own word. None if there is no such account.

@@ -302,11 +302,27 @@ fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     assert_eq!(doomed.run("balance 9").done()["balance"], 1100, "the rejected key has paid");
 }
 
+/// With validators that prune after a few payments, or not at all.
+fn restart_all(net: &mut Net, is_pruning: bool) {
+    const SETTING: &str = "prune_after_seconds = 1\n";
+    net.processes.kill_all();
+    net.folder.is_miniature = is_pruning;
+    for validator in ALL {
+        let file = format!("validator-{validator}/config.toml");
+        let rest = net.folder.read(&file).replace(SETTING, "");
+        net.folder.write(&file, &[if is_pruning { SETTING } else { "" }, &rest].concat());
+        let mut command = net.folder.command(&format!("node --config {file}"));
+        command.stderr(std::process::Stdio::null());
+        net.processes.start_as(switchyard_types::ValidatorId(validator), command).unwrap();
+    }
+    net.folder.await_status(|status| status["voters"] == 4);
+}
+
 /// A known issue: only the block that stands can show that a line is not its own.
 #[test]
 #[should_panic(expected = "the undone line is shown as settled")]
 fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
-    let mut doomed = Doomed::of(Net::start(1_000_000));
+    let mut doomed = Doomed::start();
     let start = |doomed: &Doomed| {
         let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
         Adapter::start(doomed.net.folder.command(line))
@@ -320,12 +336,6 @@ fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
     let sql = "SELECT key || ', NULL, NULL, ' || quote(line) FROM lines WHERE key NOT NULL";
     let line: String =
         rusqlite::Connection::open(&index).unwrap().query_row(sql, [], |row| row.get(0)).unwrap();
-    for file in ALL.map(|validator| format!("validator-{validator}/config.toml")) {
-        doomed
-            .net
-            .folder
-            .write(&file, &format!("prune_after_seconds = 1\n{}", doomed.net.folder.read(&file)));
-    }
     doomed.recover(&ALL);
     let recovery = tokio::runtime::Runtime::new().map(|runtime| {
         let client = doomed.client(&runtime);
@@ -341,14 +351,14 @@ fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
     );
     let adapter = start(&doomed);
     adapter.get("/v1/payments/undone?from=2").fails(404, "not_found");
-    doomed.net.folder.write("busy.csv", &format!("from,to,amount\n{}", "0,1,1\n".repeat(260_000)));
-    doomed.run("submit busy.csv --name busy --results results.csv").done();
+    restart_all(&mut doomed.net, true);
     doomed.net.folder.await_status(|_| {
-        doomed.run("transfer --from 0 --to 1 --amount 1").done();
+        doomed.run(&format!("transfer --from 0 --to 1 --amount 1 --reference {}", "r".repeat(30))).done();
+        adapter.get("/v1/feed?after=now").json(200);
         let read = |validator| doomed.run(&format!("block {recovery} --validator {validator}"));
         ALL.into_iter().all(|validator| read(validator).json["error"] == "pruned")
     });
-    adapter.get("/v1/feed?after=now").json(200);
+    restart_all(&mut doomed.net, false);
     drop(adapter);
     rusqlite::Connection::open(&index).unwrap().execute_batch(&plant).unwrap();
     let adapter = start(&doomed);
