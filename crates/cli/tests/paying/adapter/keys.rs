@@ -293,7 +293,8 @@ fn an_adapter_is_not_ready_on_a_network_that_proves_its_latest_block_but_commits
         calendar.start_one(switchyard_types::ValidatorId(validator));
     }
     eventually(|| (adapter.get("/v1/accounts/0").status == 200).then_some(()));
-    assert_ne!(calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3").exit, 0);
+    let stalled = calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3");
+    assert_eq!(stalled.json["error"], "unknown");
     let is_ready = |_| {
         std::thread::sleep(std::time::Duration::from_millis(100));
         adapter.get("/v1/status").status == 200
