@@ -168,6 +168,24 @@ async fn a_follower_leaves_a_validator_that_drips_true_blocks() {
 }
 
 #[tokio::test]
+async fn a_read_of_movements_leaves_a_validator_that_drips_true_ones() {
+    const BLOCKS: u64 = 60;
+    let net = Fakes::start(&[Drips]);
+    for _ in 0..BLOCKS {
+        let payment = net.payment(1, None);
+        net.chain.lock().order(payment).unwrap();
+    }
+    // Each read draws its source.
+    while net.drips_of(0) == 0 {
+        let mut count = 0;
+        let span = Height(1)..=Height(BLOCKS);
+        net.client.movements(Holder::Account(PAYER), span, |_| count += 1).await.unwrap();
+        assert_eq!(count, BLOCKS);
+    }
+    assert!(net.drips_of(0) < 40, "the liar has dripped {} movements", net.drips_of(0));
+}
+
+#[tokio::test]
 async fn sources_that_waste_the_whole_timeout_do_not_end_a_read_of_movements() {
     let net = three_blocks(&[Withholds; LIARS_MAX]);
     // A source may be silent for longer than this. Each read draws its own.
@@ -218,4 +236,24 @@ async fn followers_that_nobody_reads_hold_up_no_other_read() {
         }
     };
     tokio::time::timeout(Duration::from_secs(20), reads).await.expect("a read hangs");
+}
+
+/// A proposal of two blocks becomes final during the first read, so a liar can prove its first block fresh. No further
+/// block comes.
+#[tokio::test(start_paused = true)]
+async fn a_statement_on_an_idle_network_has_every_block_of_the_last_proposal() {
+    crate::clock::tick_while_idle();
+    let net = Fakes::on(crate::ledger::Chain::in_version(FormatVersion::V4), &[]);
+    net.chain.lock().order(net.payment(1, None)).unwrap();
+    let show_the_rest = async {
+        while !net.were_asked_to_close() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let chain = &mut *net.chain.lock();
+        chain.order(net.payment(2, None)).unwrap();
+        chain.share_last_time();
+    };
+    let holder = switchyard_client::Holder::Account(AccountId(1));
+    let (statement, ()) = tokio::join!(net.client.statement(holder, Timestamp(0), None), show_the_rest);
+    assert_eq!(statement.unwrap().closing.height, Height(2), "the statement is cut short");
 }
