@@ -8,7 +8,7 @@
 
 **Fix.** Such a submission is `OutOfOrder`, which is never final. `Conflict` is left for a whole job that is behind for good, and for a part at a payer whose two places are taken.
 
-**Test.** `a_submission_that_further_claims_can_let_in_is_no_conflict`. The finder's script showed the bug on real processes, and passes now.
+**Test.** `a_submission_that_further_claims_can_let_in_is_no_conflict` was seen to fail without the fix. The finder's script showed the bug on real processes, and passes now.
 
 **A delay that it caused.** A model that tried the fix found that a `pay` which had lost to a final claim heard so only at its timeout. A `pay` with several payers now reads the claims once if it has waited for 3 s.
 `a_payment_that_has_lost_to_a_waiting_list_hears_so_before_its_timeout` shows it.

@@ -10,6 +10,6 @@
 
 **Rejected.** A hash for each would let an answer leave out just one of them. But a hold's cell has only 16 free bytes, and a payee could find a match for a hash of 42 bits.
 
-**Test.** `an_answer_has_its_holds_digest_and_return_mark_or_no_identity` also shows the fault in version 3. `scripts/known-issues/mended/payee_marks_its_payers_debit_as_a_return.py` was the expected failure.
+**Test.** `an_answer_has_its_holds_digest_and_return_mark_or_no_identity` also shows the fault in version 3, and was seen to fail without the fix. `scripts/known-issues/mended/payee_marks_its_payers_debit_as_a_return.py` was the expected failure.
 
 **Cost.** A program's own answer that copies a hold's tag must copy its digest and return mark too. The libraries, the command and the adapter always did.

@@ -13,6 +13,6 @@ A model that read this fix saw that a liar could show the first block of a propo
 
 **Rejected.** Letting readers ask for an empty block would weaken the promise that a reader changes nothing, since blocks bring a pending switch nearer.
 
-**Test.** `a_client_that_reaches_only_an_observer_gets_a_statement_on_an_idle_network` was the expected failure. `a_proposal_is_later_than_the_block_before_it_whatever_its_leader_says` shows both versions.
+**Test.** `a_client_that_reaches_only_an_observer_gets_a_statement_on_an_idle_network` was the expected failure. `a_proposal_is_later_than_the_block_before_it_whatever_its_leader_says` shows both versions. It and the test of the liar were seen to fail without their fixes.
 
 **Cost.** Such a statement takes a few seconds. One with a given end after the newest block still needs a validator.
