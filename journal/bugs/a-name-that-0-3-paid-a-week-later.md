@@ -14,4 +14,4 @@
 
 **Cost.** Such a look-up reads a statement's worth of blocks.
 
-**What is left.** Under 0.4.0, a refused payer could settle under the same name in a later line of another payer's submission. [A later fix](a-paid-old-name-showed-its-refusal.md) finds that payment while its block is held. Otherwise `receipt` still shows the refusal, with a warning, and a retry waits for the user's word.
+**What is left.** Under 0.4.0, a refused payer could settle under the same name in a later line of another payer's submission. [A later fix](a-paid-old-name-showed-its-refusal.md) finds that payment while its block is held, and says what happens otherwise. A retry waits for the user's word.
