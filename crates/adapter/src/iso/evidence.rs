@@ -1,9 +1,13 @@
 //! What the adapter knows of whose payment a line is. Accounts pass from bank to bank, so the line's message decides, and the
 //! directory only where that is not to be had. `journal/decisions/what-identifies-an-iso-payment.md` has the whole rule.
 
-use switchyard_client::now;
-use switchyard_types::{AccountId, Transfer};
+use std::sync::Arc;
 
+use futures_util::future::try_join_all;
+use switchyard_client::{Cause, Proofs, now};
+use switchyard_types::{AccountId, Transfer, ValidatorId};
+
+use super::courier::Courier;
 use super::directory::Directory;
 use super::message::Instruction;
 use crate::books::booked::Booked;
@@ -91,6 +95,35 @@ impl Adapter {
     pub(super) async fn acts_for(&self, caller: &Caller, party: Party<'_>) -> Result<bool> {
         let accounts = [party.account, party.present.unwrap_or(party.account)];
         Ok(self.any_own(caller, &accounts).await?.is_some() && self.is_members(party.account).await?)
+    }
+
+    /// The way to a bank that a paid message names. If it is no longer listed, the line's `account` may show one.
+    pub(super) async fn courier(&self, name: &str, account: AccountId) -> Result<&Arc<Courier>> {
+        let directory = &self.iso.directory;
+        let named = directory.bank_at(name, account);
+        if let Ok(bank) = named
+            && (directory.has_entry(name) || bank.has(account))
+        {
+            return Ok(&bank.courier);
+        }
+        // Another's adapter stands in only at the line's member. A head office elsewhere must not read a former branch's messages.
+        let member = self.member_of(account).await?;
+        for courier in named.map(|bank| &bank.courier).into_iter().chain(directory.couriers.get(&account)) {
+            let behind = directory.banks().filter(|bank| Arc::ptr_eq(&bank.courier, courier));
+            let accounts = Vec::from_iter(behind.flat_map(|bank| bank.accounts.values().copied()));
+            if try_join_all(accounts.into_iter().map(|its| self.member_of(its))).await?.contains(&member) {
+                return Ok(courier);
+            }
+        }
+        Err(Kind::UnknownBank.because(format!("{name:.40} is no longer in the directory")))
+    }
+
+    /// With a proof, since an unproved read would take that member's own word. None if there is no such account.
+    pub(super) async fn member_of(&self, account: AccountId) -> Result<Option<ValidatorId>> {
+        match Box::pin(self.client.latest_account(account, Proofs::Checked)).await {
+            Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
+            read => Ok(Some(read?.1.member)),
+        }
     }
 
     pub(super) async fn is_members(&self, account: AccountId) -> Result<bool> {

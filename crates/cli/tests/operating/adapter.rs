@@ -301,3 +301,71 @@ fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     adapter.pay("rejected", &order);
     assert_eq!(doomed.run("balance 9").done()["balance"], 1100, "the rejected key has paid");
 }
+
+/// With validators that prune after a few payments, or not at all.
+fn restart_all(net: &mut Net, is_pruning: bool) {
+    const SETTING: &str = "prune_after_seconds = 1\n";
+    net.processes.kill_all();
+    net.folder.is_miniature = is_pruning;
+    for validator in ALL {
+        let file = format!("validator-{validator}/config.toml");
+        let rest = net.folder.read(&file).replace(SETTING, "");
+        net.folder.write(&file, &[if is_pruning { SETTING } else { "" }, &rest].concat());
+        let mut command = net.folder.command(&format!("node --config {file}"));
+        command.stderr(std::process::Stdio::null());
+        net.processes.start_as(switchyard_types::ValidatorId(validator), command).unwrap();
+    }
+    net.folder.await_status(|status| status["voters"] == 4);
+}
+
+/// A known issue: only the block that stands can show that a line is not its own.
+#[test]
+#[should_panic(expected = "the undone line is shown as settled")]
+fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
+    let mut doomed = Doomed::start();
+    let start = |doomed: &Doomed| {
+        let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
+        Adapter::start(doomed.net.folder.command(line))
+    };
+    let order = json!({"from": 2, "to": 9, "amount": "1", "currency": "XXX"});
+    let index = doomed.net.folder.path("a/data/index.db");
+    let adapter = start(&doomed);
+    adapter.pay("undone", &order).json(200);
+    adapter.get("/v1/payments/undone").json(200);
+    drop(adapter);
+    let sql = "SELECT key || ', NULL, NULL, ' || quote(line) FROM lines WHERE key NOT NULL";
+    let line: String =
+        rusqlite::Connection::open(&index).unwrap().query_row(sql, [], |row| row.get(0)).unwrap();
+    doomed.recover(&ALL);
+    let recovery = tokio::runtime::Runtime::new().map(|runtime| {
+        let client = doomed.client(&runtime);
+        runtime.block_on(client.latest_header()).unwrap();
+        client.epochs().handoffs().recoveries().next().unwrap().header.height
+    });
+    let recovery = recovery.unwrap();
+
+    // The adapter follows the chain while the validators prune it, and then gets the line that release 0.7.0 kept.
+    let plant = format!(
+        "CREATE TRIGGER plant AFTER INSERT ON lines WHEN NEW.key NOT NULL BEGIN
+         INSERT OR IGNORE INTO lines VALUES (({recovery} << 16) - 1, {line}); END"
+    );
+    let adapter = start(&doomed);
+    adapter.get("/v1/payments/undone?from=2").fails(404, "not_found");
+    restart_all(&mut doomed.net, true);
+    doomed.net.folder.await_status(|_| {
+        doomed.run(&format!("transfer --from 0 --to 1 --amount 1 --reference {}", "r".repeat(30))).done();
+        adapter.get("/v1/feed?after=now").json(200);
+        let read = |validator| doomed.run(&format!("block {recovery} --validator {validator}"));
+        ALL.into_iter().all(|validator| read(validator).json["error"] == "pruned")
+    });
+    restart_all(&mut doomed.net, false);
+    drop(adapter);
+    rusqlite::Connection::open(&index).unwrap().execute_batch(&plant).unwrap();
+    let adapter = start(&doomed);
+    adapter.pay("later", &order).json(200);
+    adapter.get("/v1/payments/later").json(200);
+    drop(adapter);
+    rusqlite::Connection::open(&index).unwrap().execute_batch("DROP TRIGGER plant").unwrap();
+    let reply = start(&doomed).get("/v1/payments/undone?from=2");
+    assert_ne!(reply.status, 200, "the undone line is shown as settled");
+}
