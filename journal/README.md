@@ -155,6 +155,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [`bench` called its retries unsent](bugs/bench-called-its-retries-unsent.md)
 - [`deal make` failed behind an observer](bugs/a-status-was-not-carried.md)
 - [`deal make` needed a validator](bugs/deal-make-needed-a-validator.md)
+- [`given_up` named a height far below the true one](bugs/a-kept-height-was-too-low.md)
 - [`given_up` skipped credits that were never printed](bugs/given-up-skipped-unprinted-credits.md)
 - [`init` and `genesis add` could not be run again after a full disk](bugs/founding-steps-after-a-full-disk.md)
 - [`not_found` named a height whose block held the payment](bugs/not-found-at-a-height-that-held-it.md)
@@ -179,6 +180,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A bank was told `NOOR` of a payment that it had passed on](bugs/a-forwarding-bank-was-told-noor.md)
 - [A bank whose branch BIC is replaced by its head office's pays a `TxId` twice](bugs/a-branch-that-becomes-head-office-pays-twice.md)
 - [A block skipped on a liar's word](bugs/a-block-skipped-on-a-liars-word.md)
+- [A branch's return counted against its head office's payment](bugs/a-return-counted-against-the-head-offices-payment.md)
 - [A busy processor is no queue](bugs/a-busy-processor-is-no-queue.md)
 - [A cancelled deal settled once its money had got an issuer](bugs/an-issuer-that-came-after-the-loss.md)
 - [A carried motion was `lapsed` to a member who submitted it too](bugs/a-carried-motion-called-lapsed.md)
@@ -206,6 +208,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A declared encoding was ignored](bugs/a-declared-encoding-was-ignored.md)
 - [A device that had been away was never used again](bugs/a-device-that-returned-was-not-used.md)
 - [A drafter could edit a decision's rank](bugs/a-drafter-could-edit-the-rank.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A drill doubted a true pause](bugs/a-drill-that-doubted-a-true-pause.md)
 - [A due return is refused once the payer has another account](bugs/a-return-after-a-new-account.md)
 - [A failed write removed the file `epochs`](bugs/a-failed-write-removed-the-file-epochs.md)
 - [A false `by_member` hid an account from its member's statement](bugs/a-false-by-member.md)
@@ -213,6 +216,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A far witness was never heard](bugs/a-far-witness-was-never-heard.md)
 - [A fast minority and one fast payer expired holds early](bugs/a-fast-minority-and-one-fast-payer.md)
 - [A feed gave up before its timeout](bugs/a-feed-gave-up-before-its-timeout.md)
+- [A feed of one account stayed with a dripping liar](bugs/a-feed-of-one-account-stayed-with-a-dripping-liar.md)
 - [A feed with nothing to read hid a loss](bugs/an-empty-feed-hid-a-loss.md)
 - [A fence could be given out again after a loss](bugs/a-fence-came-back-after-a-loss.md)
 - [A file of results was taken at its word](bugs/results-were-taken-at-their-word.md)
@@ -224,6 +228,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A follower handed out a block that had just been undone](bugs/a-follower-just-after-a-recovery.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A forgotten name paid again through a liar](bugs/a-forgotten-name-through-a-liar.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A fork was taken for a missed recovery](bugs/a-fork-taken-for-a-recovery.md)
+- [A former branch's message went to its head office at another member](bugs/a-former-branchs-message-went-to-its-head-office.md)
 - [A further client was sent to loopback for its own member's validator](bugs/a-further-client-sent-to-loopback.md)
 - [A further payer's refused line could not be sent again](bugs/a-further-payers-refused-line.md)
 - [A gap in the archive stayed although an archiver held its blocks](bugs/a-gap-in-the-archive-was-for-good.md)
@@ -262,16 +267,19 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A lone liar with replaced keys forked a laggard that had a checkpoint](bugs/a-lone-liar-bore-out-its-own-forgery.md)
 - [A lone source did not carry the blocks that it had pruned](bugs/a-lone-source-did-not-carry-old-blocks.md)
 - [A lone survivor after a pilot](bugs/a-lone-survivor-after-a-pilot.md)
+- [A long receipt times out on a very slow line](bugs/a-long-receipt-times-out-on-a-very-slow-line.md)
 - [A long timeout made an accept drop its hold's reference](bugs/a-long-timeout-drops-a-holds-reference.md)
 - [A longer retention lost the snapshot that history rested on](bugs/a-longer-retention-lost-its-snapshot.md)
 - [A loss activated version 4 unasked](bugs/a-loss-activated-version-4-unasked.md)
 - [A loss back to before version 3 reused a member's number, and undid an activation](bugs/a-loss-back-to-before-version-3.md)
 - [A loss brought back replaced keys, withdrawn certificates and leavers, and undid freezes](bugs/a-loss-gave-authority-back.md)
+- [A loss did not keep a member's return to an earlier key](bugs/a-return-to-an-earlier-key-was-not-kept.md)
 - [A loss froze the accounts of a leaver whose successor had left too](bugs/a-successor-that-left-froze-accounts.md)
 - [A loss hid standing blocks that shared an object with undone ones](bugs/a-loss-hid-standing-blocks-of-a-shared-object.md)
 - [A loss kept an unfreeze without the new key before it](bugs/a-kept-unfreeze-let-a-leaked-key-pay.md)
 - [A loss left a network of one member](bugs/a-loss-left-one-member.md)
 - [A loss let withdrawn clients back in](bugs/a-loss-let-withdrawn-clients-back-in.md)
+- [A loss silently dropped a freeze whose sealers had replaced their keys](bugs/new-validator-keys-dropped-kept-orders.md)
 - [A loss that kept a validator key left no quorum](bugs/a-kept-key-left-no-quorum.md)
 - [A loss that went back to version 1 outdated no id](bugs/a-loss-back-to-version-1.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A loss while block time is ahead](bugs/a-loss-while-block-time-is-ahead.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
@@ -346,6 +354,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A restart forgot the room of busy origins](bugs/leases-were-lost-at-a-restart.md)
 - [A restart in one spell of fast clocks let the next move block time](bugs/a-second-spell-of-fast-clocks.md)
 - [A restore under a running adapter paid its keys again](bugs/a-restore-under-a-running-adapter.md)
+- [A retired member bore witness to a bank's account](bugs/a-retired-member-bore-witness.md)
 - [A retry paid lines that release 0.4.0 had retried under another name](bugs/old-refusals-were-retried-unchecked.md)
 - [A reused name stopped the inquiry](bugs/a-reused-name-stopped-the-inquiry.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A revocation list was ignored for the encoding of a name](bugs/revocation-lists-with-another-spelling.md)
@@ -435,6 +444,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An answer to another message accepted a hold](bugs/an-answer-to-another-message-accepted-a-hold.md)
 - [An archive renewed a receipt that then did not hold](bugs/an-archive-renewed-a-receipt-in-vain.md)
 - [An archive showed undone payments until its archiver was set up again](bugs/an-archive-showed-undone-payments.md)
+- [An archive's index chose between two unrelated losses](bugs/the-index-chose-between-unrelated-losses.md)
 - [An archiver did not halt after a loss that undid most keys](bugs/an-archiver-missed-a-loss-of-most-keys.md)
 - [An archiver that prunes left out blocks that validators held](bugs/a-pruning-archiver-left-a-gap.md)
 - [An archiver took three sources of four for all](bugs/an-archiver-did-not-wait-for-the-last-source.md)
@@ -469,6 +479,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An overload sent submissions too late for an answer](bugs/submissions-sent-too-late-for-an-answer.md)
 - [An undone accept used up its key](bugs/an-undone-accept-used-up-its-key.md)
 - [An undone newcomer counted as a surviving disk](bugs/an-undone-newcomer-counted-as-a-survivor.md)
+- [An undone newcomer was not asked for its orders](bugs/an-undone-newcomer-was-not-asked-for-its-orders.md)
 - [An undone payment was called settled on a stream](bugs/an-undone-payment-called-settled-on-a-stream.md)
 - [An undone retirement shut the member's clients out](bugs/an-undone-retirement-shut-clients-out.md)
 - [An unnamed payment that was first tried under a fast clock hung for as long](bugs/a-signing-from-a-fast-clock-was-stored.md)
@@ -486,6 +497,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Clocks vouched for undone payments](bugs/clocks-vouched-for-undone-payments.md). *Superseded in part by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [Commands counted deadlines from the caller's wrong clock](bugs/deadlines-by-the-callers-clock.md)
 - [Commits were too large to serve](bugs/commits-too-large-to-serve.md)
+- [Deadlines were judged by the wrong time](bugs/deadlines-were-judged-by-the-wrong-time.md)
 - [Downloads that never ended](bugs/downloads-that-never-ended.md)
 - [Each dripping liar got twice the time of the last](bugs/liars-that-dripped-in-turn.md)
 - [Enquiries about returns were answered wrongly](bugs/enquiries-about-returns-were-answered-wrongly.md)
@@ -493,6 +505,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Fast clocks deleted unread letters](bugs/fast-clocks-deleted-unread-letters.md)
 - [Fast clocks made an adapter forget its keys](bugs/fast-clocks-made-an-adapter-forget-its-keys.md)
 - [Five bugs of the engine that were weighed and left](bugs/what-is-left-in-the-engine.md)
+- [Five faults around a former BIC and a repeated header](bugs/five-faults-around-a-former-bic.md)
 - [Followers stayed with a liar](bugs/followers-that-stayed-with-a-liar.md)
 - [Forks kept a laggard in the raft epoch](bugs/forks-filled-a-raft-laggard.md)
 - [Four bugs of long service](bugs/four-bugs-of-long-service.md)
@@ -637,6 +650,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 
 ## Measurements
 
+- [Did the last changes of 0.7.0 harm starved machines?](measurements/the-last-changes-of-0-7-on-starved-machines.md)
 - [Failures at the night's load](measurements/failures-at-the-nights-load.md)
 - [Power cuts and an hour of load, on version 0.3](measurements/faults-on-separate-machines.md)
 - [Processor time beside the consensus thread](measurements/work-beside-consensus.md)
@@ -655,10 +669,12 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Version 0.7 beside 0.6.0 on one machine](measurements/version-0-7-beside-0-6.md)
 - [What a return costs](measurements/what-a-return-costs.md)
 - [What an accept costs](measurements/what-an-accept-costs.md)
+- [What ledger version 4 and the other fixes cost a transfer](measurements/the-cost-of-version-4.md)
 - [What the first fixes after 0.7.0 cost a transfer](measurements/the-cost-of-the-first-fixes.md)
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-cost.md)
 - [What version 3 costs a plain transfer](measurements/what-version-3-costs-a-plain-transfer.md)
 - [Where an instant payment waits in the adapter](measurements/where-an-instant-payment-waits.md)
+- [Why four large drills are late](measurements/why-four-large-drills-are-late.md)
 
 ## Checks
 
@@ -696,6 +712,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The fifteenth check](checks/the-fifteenth-check.md)
 - [The fourteenth check](checks/the-fourteenth-check.md)
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
+- [The manual beside the promises of 0.7.0](checks/the-manual-beside-the-promises-of-0-7.md)
 - [The review of the whole](checks/design-review.md)
 - [The seventeenth check](checks/the-seventeenth-check.md)
 - [The sixteenth check](checks/the-sixteenth-check.md)
@@ -704,6 +721,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The twelfth check](checks/the-twelfth-check.md)
 - [The wrong answers of 0.4.0, tried again](checks/the-wrong-answers-of-0-4.md)
 - [Trying rolling upgrades and observers as an operator](checks/trying-upgrades-and-observers.md)
+- [Trying the fixes of 0.8.0](checks/trying-0-8.md)
 - [Trying the new snapshots, downloads and log](checks/trying-snapshots-and-downloads.md)
 - [Trying the read path](checks/trying-the-read-path.md)
 - [Trying to make the adapter pay twice](checks/adapter-trial.md)

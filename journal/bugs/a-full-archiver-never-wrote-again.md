@@ -26,4 +26,4 @@ This cause is inferred from those logs and the code, since only five lines of th
 **What failed.** An observer that started from a full disk wrote that snapshot before it fetched any block. The script then failed once in 12 runs in another way: the archive ended at block 41, and no start had room to open the log, so nothing more was archived.
 The early snapshot and the second opening of the disk had probably used up that room, so this was not kept. Whether the same can happen without them is not known. Giving up the older of the two snapshots was not tried, since the newer may turn out damaged.
 
-The script is unchanged, but CI no longer runs it. It shows the remainder in about one run of 26, so it can be neither an ordinary test nor an expected failure. It belongs in `mended/` again once the remainder is fixed.
+The script is unchanged, but CI no longer runs it. It failed once more, on a disk that was full at each start although the archive had every block. That makes two runs of 27, so it can be neither an ordinary test nor an expected failure. It belongs in `mended/` again once the remainder is fixed.

@@ -34,4 +34,4 @@ The 150 scripts that showed the bugs of 0.7.0 ran once, 143 on e9be3009 and the 
 - A payee that was copied from the guide of 0.7.0 stopped at [an old hold](../bugs/the-guides-payee-stopped-at-an-old-hold.md).
 - The script for undone newcomers expects a leaver to get its seat back in a loss, which version 4 prevents. A copy that expects the remaining members passes.
 
-Of the scripts for older releases' bugs, 102 ran on e72c4628, and the 8 that need a patched liar did not. One showed [a new bug](../bugs/a-feed-of-one-account-stayed-with-a-dripping-liar.md). REPRO
+Of the scripts for older releases' bugs, 102 ran on e72c4628, and the 8 that need a patched liar did not. One showed [a new bug](../bugs/a-feed-of-one-account-stayed-with-a-dripping-liar.md). The script of two rivals had not ended when this was written.
