@@ -11,6 +11,9 @@ On a quiet machine a feed is seldom more than a block behind, so the script had 
 
 **Fix.** Both kinds of stream count their source's turn by the same rule, in `turn.rs`.
 
+**What failed.** At first every source had only those 2 s. A model that tried the fix found statements two to four times as slow on lines of 128 kbit/s or less, since each change of source wasted the bytes in flight.
+A turn is now 2 s for the first validator, 8 s for the second, and 30 s from then on.
+
 **Test.** `a_read_of_movements_leaves_a_validator_that_drips_true_ones`. Without the fix, the liar dripped all 60 movements.
 
-**Cost.** An honest source that is slow to read its disk, or whose line carries under 128 kbit/s, also loses its turn, and the next goes on from the same block. A liar that keeps its line full can still take 30 s each time it is drawn.
+**Cost.** An honest source that is slow to read its disk, or whose line carries under 128 kbit/s, also loses its turn, so such a read changes its source two more times. A liar that keeps its line full can still take 30 s each time it is drawn.

@@ -213,7 +213,7 @@ impl Follower {
                 run.push((block, bookmark));
             }
             self.next_height = Height(self.next_height.0 + run.len() as u64);
-            (self.trail, self.source) = (trail, source.filter(|source| source.turn.goes_on()));
+            (self.trail, self.source) = (trail, source.filter(|source| source.turn.goes_on(0)));
             return Ok(run);
         }
     }

@@ -212,7 +212,8 @@ impl Client {
             return Err(Error::Unavailable { detail });
         }
         // An observer that drips would be asked for every page, and a validator only by chance, so that gets one turn.
-        let has_turn = source.turn.goes_on();
+        let failures = self.validators().filter(|other| failed.lock().contains(*other)).count();
+        let has_turn = source.turn.goes_on(failures);
         if (self.is_observer(validator) || !has_turn) && next <= last && transfers < PAGE_TRANSFERS_MAX {
             failed.lock().insert(validator);
         }
