@@ -16,4 +16,4 @@ A turn is now 2 s for the first validator, 8 s for the second, and 30 s from the
 
 **Test.** `a_read_of_movements_leaves_a_validator_that_drips_true_ones`. Without the fix, the liar dripped all 60 movements.
 
-**Cost.** An honest source that is slow to read its disk, or whose line carries under 128 kbit/s, also loses its turn, so such a read changes its source two more times. A liar that keeps its line full can still take 30 s each time it is drawn.
+**Cost.** An honest source that is slow to read its disk, or whose line carries under 128 kbit/s, also loses its turn, so such a read changes its source two more times. Eight statements that shared 1 Mbit/s took 33 s in place of 23, and one on 48 kbit/s took over 130 s in place of about 105. A liar that keeps its line full can still take 30 s each time it is drawn.

@@ -14,3 +14,7 @@ After the archiver had gone on with the standing chain, one copy of an old entry
 **Test.** `only_a_checkpoint_chooses_between_two_recoveries_that_knew_nothing_of_each_other` failed before the fix.
 
 **Cost.** From then on, readers of such an archive need a checkpoint for all later blocks, even if its index is right. `recover --archive` counts the given-up chain as a copy with a recovery that the decision lacks, until a recovery supersedes it.
+
+**A bug that the fix caused.** A model that tried it found that `recover propose --archive` opened the archive under the genesis alone. After two unrelated losses it then named block 2 where the archive held block 10 of the standing chain,
+so members might have given up payments that they could restore. The command now also opens the archive under the decision's own epochs, at the cost of a second survey.
+`scripts/known-issues/mended/recovery_misses_an_archive_after_unrelated_losses.py` failed before that.

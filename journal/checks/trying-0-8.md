@@ -25,6 +25,7 @@ The build was e9be3009, and version 4's rules have changed since.
 | The archive and reads | 4, of which the fixes had caused 2, and 1 was a fix that did nothing |
 | What a loss keeps, and laggards | 4 |
 | Clocks | 4, of which the fix had caused 2 |
+| The mends of all those, for a quarter of an hour | 2, both caused by mends |
 
 ## The scripts of earlier bugs
 
@@ -34,4 +35,4 @@ The 150 scripts that showed the bugs of 0.7.0 ran once, 143 on e9be3009 and the 
 - A payee that was copied from the guide of 0.7.0 stopped at [an old hold](../bugs/the-guides-payee-stopped-at-an-old-hold.md).
 - The script for undone newcomers expects a leaver to get its seat back in a loss, which version 4 prevents. A copy that expects the remaining members passes.
 
-Of the scripts for older releases' bugs, 102 ran on e72c4628, and the 8 that need a patched liar did not. One showed [a new bug](../bugs/a-feed-of-one-account-stayed-with-a-dripping-liar.md). The script of two rivals had not ended when this was written.
+Of the scripts for older releases' bugs, 102 ran on e72c4628, and the 8 that need a patched liar did not. One showed [a new bug](../bugs/a-feed-of-one-account-stayed-with-a-dripping-liar.md). The script of two rivals ran out of its 15 minutes on the crowded machine, after about ten of its twelve races.

@@ -151,6 +151,12 @@ impl Net {
         // These are written in the background, and a recovery asks for them.
         let has_noted = |validator| net.folder.path(format!("validator-{validator}/epochs")).exists();
         net.folder.await_status(|_| (0..validators).all(has_noted));
+        // In an older version each validator announces the newest unasked, which would race with a test's own blocks.
+        if version < FormatVersion::NEWEST {
+            net.folder.await_status(|status| {
+                status["versions"]["ready"].as_array().map(Vec::len) == Some(validators)
+            });
+        }
         net
     }
 

@@ -52,9 +52,13 @@ impl Archive {
         Self::survey(store, genesis, known, Reach::of(store))
     }
 
-    /// The same as [`Self::open`], but it may list a hundred times as many of a bucket's names.
-    pub fn open_thoroughly(store: &Store, genesis: &Genesis) -> Result<Option<Self>, ArchiveError> {
-        Self::survey(store, genesis, &EpochChain::new(genesis), Reach::Utmost)
+    /// The same as [`Self::open_under`], but it may list a hundred times as many of a bucket's names.
+    pub fn open_thoroughly(
+        store: &Store,
+        genesis: &Genesis,
+        known: &EpochChain,
+    ) -> Result<Option<Self>, ArchiveError> {
+        Self::survey(store, genesis, known, Reach::Utmost)
     }
 
     fn survey(

@@ -30,7 +30,7 @@ impl Outside {
         decision: &Decision,
     ) -> Result<(), Failure> {
         let (base, mut later, mut silent) = (decision.base, Vec::new(), Vec::new());
-        for (name, copy) in self.copies(asker).await? {
+        for (name, copy) in self.copies(asker, epochs).await? {
             match copy {
                 Ok(copy) => later.extend(
                     is_lost(&copy, epochs, base).then(|| format!("{name} holds block {}", copy.1.height)),
@@ -63,6 +63,7 @@ impl Outside {
     async fn copies(
         &self,
         asker @ (client, _): Asker<'_>,
+        epochs: &EpochChain,
     ) -> Result<Vec<(String, Result<Copy, String>)>, Failure> {
         let mut copies = Vec::new();
         for (observer, address) in client.observers().zip(&client.network().observers) {
@@ -71,18 +72,26 @@ impl Outside {
         }
         for url in &self.archive {
             let (store, genesis) = (Store::at(url)?, client.network().genesis.clone());
-            let name = format!("the archive {url}");
+            let (name, epochs) = (format!("the archive {url}"), epochs.clone());
             copies.extend(
-                spawn_blocking(move || of_archive(name, &store, &genesis)).await.expect("it does not panic"),
+                spawn_blocking(move || of_archive(name, &store, &genesis, &epochs))
+                    .await
+                    .expect("it does not panic"),
             );
         }
         Ok(copies)
     }
 }
 
-/// Its end, and each recovery that it has only noted.
-fn of_archive(name: String, store: &Store, genesis: &Genesis) -> Vec<(String, Result<Copy, String>)> {
-    let archive = match Archive::open_thoroughly(store, genesis) {
+/// Its end, and each recovery that it has only noted. If it holds unrelated recoveries, it seems to end before them. So its end on
+/// the chain with the decision's `epochs` counts too.
+fn of_archive(
+    name: String,
+    store: &Store,
+    genesis: &Genesis,
+    epochs: &EpochChain,
+) -> Vec<(String, Result<Copy, String>)> {
+    let archive = match Archive::open_thoroughly(store, genesis, &EpochChain::new(genesis)) {
         Ok(Some(archive)) => archive,
         Ok(None) => return vec![(name, Err("it seems to hold no block that stands".into()))],
         Err(error) => return vec![(name, Err(error.to_string()))],
@@ -94,8 +103,10 @@ fn of_archive(name: String, store: &Store, genesis: &Genesis) -> Vec<(String, Re
             Ok((chain.clone(), chain.handoffs().last()?.header.clone())),
         ))
     });
-    let end = (name.clone(), Ok((archive.epochs().clone(), archive.tip().clone())));
-    [end].into_iter().chain(noted).collect()
+    let end = |archive: &Archive| (name.clone(), Ok((archive.epochs().clone(), archive.tip().clone())));
+    let on_own_chain = Archive::open_thoroughly(store, genesis, epochs).ok().flatten();
+    let further = on_own_chain.iter().filter(|its| its.tip().height > archive.tip().height);
+    further.chain([&archive]).map(end).chain(noted).collect()
 }
 
 async fn of_observer(asker @ (client, _): Asker<'_>, observer: ValidatorId) -> Option<Copy> {

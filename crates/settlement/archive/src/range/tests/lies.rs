@@ -338,8 +338,11 @@ fn ending_before_its_gap() -> (Store, TempDir) {
 #[test]
 fn copies_of_the_entry_before_a_gap_do_not_pass_for_the_end() {
     let (store, _folder) = ending_before_its_gap();
-    for open in [Archive::open, Archive::open_thoroughly] {
-        assert_eq!(open(&store, &genesis()).unwrap().unwrap().tip().height.0, BLOCKS);
+    for open in [Archive::open_under, Archive::open_thoroughly] {
+        assert_eq!(
+            open(&store, &genesis(), &EpochChain::new(&genesis())).unwrap().unwrap().tip().height.0,
+            BLOCKS
+        );
     }
 }
 
