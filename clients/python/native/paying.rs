@@ -142,7 +142,13 @@ pub async fn receipt(session: Arc<Session>, scope: Scope, lookup: Lookup) -> Res
     match (session.client.receipt(scope, &lookup).await, lookup) {
         (Ok(receipt), _) => Ok(plain(session.confirmation(receipt, false))),
         (Err(lack @ (Error::Pruned { .. } | Error::MaybePruned { .. })), Lookup::Line { label, line: 0 }) => {
-            let first = session.client.recall(scope, &label, 0).await?.ok_or(lack)?;
+            let mut first = first_use(&session.client, scope, &label).await?;
+            // Only a refusal needs the name's whole history, which is unknown until the old names are imported.
+            let kept = first.as_ref().and_then(|first| first.result.as_ref());
+            if kept.is_some_and(|kept| !kept.outcomes().any(Outcome::is_success)) {
+                first = session.client.recall(scope, &label, 0).await?;
+            }
+            let first = first.ok_or(lack)?;
             Ok(already_final(first.height, first.result.map(|result| result.outcomes().collect())))
         }
         (Err(error), _) => Err(error),
