@@ -20,6 +20,6 @@ Release 0.7.0 takes these ids like any other, and its own ids never pass for mar
 **Tests.** `adapter::iso_marks` in the `paying` tests runs each case with a mark, and with the submission that 0.7.0 would make. Those with a mark fail with the program from before the fix. On real processes, validators and a payee of 0.7.0 took marked payments, and a payer that stepped back to 0.7.0 knew them as repeats.
 
 **Cost.** Lines share a submission only if they have the same mark, so an adapter with many banks or many kinds of header signs more often. A pacs.008 with a UETR leaves its terms out for that reason. This was not timed.
-Other terms pass for the same once in 16 million times, at an adapter without a copy that is known to have paid. The message of an unpaid try is no longer delivered, so the payee waits for the adapter that has paid, or for the bank's repeat.
+Other terms pass for the same once in 16 million times, at an adapter without a copy that is known to have paid. The id has no more bits, and `no_other_terms_pass_for_those_of_an_id` is the expected failure. The message of an unpaid try is no longer delivered, so the payee waits for the adapter that has paid, or for the bank's repeat.
 
 **What is left.** The payments of 0.7.0 have no mark, and nothing can add one. Their five cases stay expected failures.

@@ -21,4 +21,6 @@ If neither account is known, only a marked line is asked for, as `scripts/known-
 
 **A third fix.** `/v1/iso20022/missing` now lists such a line if its id has the adapters' mark, since that says that it has a message. It lists it once, however many adapters are asked for it.
 `a_message_from_an_account_that_its_payee_has_never_listed_is_missing_once` fails with the program from before. Any payer can forge a mark, and so put its own payment on the list.
-A line of 0.7.0 looks like a customer's, and stays off the list. So does a line for which there is no adapter to ask.
+A line of 0.7.0 looks like a customer's, and stays off the list. `a_message_of_0_7_0_from_an_account_that_its_payee_has_never_listed_is_missing` is the expected failure.
+
+**A fourth fix.** A marked line was left out if no listed bank had an account at its payer's member, since only the queues of adapters to ask held such lines. It now goes into a queue for which nobody is asked. The test is `a_message_from_a_member_without_a_listed_bank_is_missing`.

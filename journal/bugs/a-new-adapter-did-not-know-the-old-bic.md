@@ -22,3 +22,6 @@ The answers only add keys to look under. A line that is found there gives `PDNG`
 | The BIC in each submission's id | It takes 57 of the 74 free bits. The rest cannot both keep ids apart and [mark the terms](a-line-did-not-show-its-group-header.md). |
 | A hash of the `TxId` in the id | Each payment would need a signature of its own, which a device cannot keep up with. |
 | The BIC in the id of a fence's raise | The raise may be months old and pruned, and would have to be repeated while the adapter pays. |
+
+No rule of the adapter alone can cure it. Without the old BIC, an earlier line's key and digest are two hashes of unknown texts, so the chain looks the same whether that line had this `TxId` or another.
+A mark could show that the account has paid under some other BIC. The adapter could then only refuse all of the bank's payments without a UETR for five days, which is no better.

@@ -21,3 +21,6 @@ was seen to fail with the program of 0.7.0 in the place of the new one.
 ## What it costs, and what is left
 
 A payee must name the payer as the guide says. `OrgnlMsgId` is not compared beside a UETR, since a repeat may have a new one.
+
+A pacs.028 that gives a `TxId` beside its UETR gets no status if neither adapter has the message. No rule can cure that. The chain has only a digest of the whole message, so the adapter sees the same whether the enquiry is about the paid message or about a rejected one
+with the same UETR and another `TxId`. `ACSC` would be this bug again. The expected failure is `an_enquiry_with_both_ids_gets_its_status_although_no_adapter_has_the_message`.

@@ -21,3 +21,5 @@ to fail with the program of 0.7.0 in the place of the new one.
 
 A new payment cannot be dated back beyond the index. A repeat with a new date still paid again once its key was forgotten, until the adapter came to
 [keep its keys for good](an-adapter-paid-a-forgotten-key-again.md). Only a `TxId` without a UETR still becomes free, on purpose.
+
+`a_new_message_that_is_dated_before_the_index_is_paid` is the expected failure for that cost.

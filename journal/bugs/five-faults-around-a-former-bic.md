@@ -14,5 +14,5 @@
 
 **Cost.** A return that names an unknown `TxId` gets `PDNG` in place of `NOOR` until the other bank's adapter has once answered.
 
-**What is left.** If that adapter answers but has never had the old BIC either, the paid return is rejected. `a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic` is expected to fail.
-The search by amount and reference would find it. That needs an index which only directories with clearing ids have, and building it would hold up the start after an upgrade. It has not been tried.
+**A second fix.** If that adapter answered but had never had the old BIC either, the paid return was rejected. A return without a UETR is now also looked for by its amount and reference among the member's returns, and known by its digest.
+`a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic` was the expected failure. The search has an index of only the returns, and building that reads all lines once at the first start after the upgrade.

@@ -12,5 +12,7 @@
 
 **Cost.** So old a message is not listed even if it has never come. The adapter still asks for it, so fast clocks lose none.
 
-**What is left.** `a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing` is the expected failure for that cost. A cure needs a record of the dropped letters that lasts as long as the index.
+**A second fix.** The age now counts at the time of the comparison. A line that lacked its letter while that could not have been dropped stays on the list, however old it gets. `a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing` was the expected failure.
+
+**What is left.** A new directory or the upgrade begins the comparison again, and the old line then leaves the list. The same test has that case as an expected failure. A cure needs a record of the dropped letters that lasts as long as the index.
 The inboxes of 0.7.0 have none, so their read messages would be listed again. We weighed that and wrote no code for it.

@@ -21,3 +21,9 @@ out.
 
 A payee that still runs 0.7.0 cannot read the long, first-version and `RtrChain` messages. Its payer is told `undelivered`, and the message
 comes after the payee's upgrade.
+
+Three kinds of sound message are still refused with a clear error, and each has an expected failure beside that test:
+
+- **A header or trailer of over 64 KiB.** Each transaction's delivery and copy has it, so a message of 4 MiB could otherwise cost gigabytes. Release 0.7.0 took such a message, and dropped those parts.
+- **Over 128 prefixes in force.** The parser searches them for each name, so many of them let one message hold up the adapter.
+- **An encoding other than UTF-8 or UTF-16.** The manual has never offered one.

@@ -28,7 +28,7 @@ So all of the member's lines under a message's keys count, from whatever account
 **A caller may ask** about a line if it has the line's account, or the present account of the bank that the message names on that side.
 
 **An adapter that lacks a message asks the other end for it,** and checks the copy against the digest. It also asks all adapters which BICs a bank
-has had. Their answers only say where to look. For a clearing id, it also tries the digest on the member's lines with the same amount and reference. Only an answer shows that the other end lacks a message. Silence shows nothing.
+has had. Their answers only say where to look. For a clearing id or a return, it also tries the digest on the member's lines with the same amount and reference. Only an answer shows that the other end lacks a message. Silence shows nothing.
 
 ## What each answer needs
 

@@ -111,6 +111,9 @@ impl Service {
         writer
             .note_observers(&adapter.client.network().observers)
             .map_err(database::damaged(&data.join("index.db")))?;
+        if adapter.iso.has_banks() {
+            writer.keep_likenesses_of_returns().map_err(database::damaged(&data.join("index.db")))?;
+        }
         if adapter.iso.needs_likenesses() {
             writer.keep_likenesses().map_err(database::damaged(&data.join("index.db")))?;
         }

@@ -64,7 +64,7 @@ impl Carriers {
     }
 
     pub async fn are_needed(&self) -> bool {
-        self.are_too_few(&self.reached().await)
+        self.are_too_few(&self.reached(false).await)
     }
 
     /// A connection within reach, if the last survey has shown that `validator` needs a carrier.
@@ -86,7 +86,7 @@ impl Carriers {
         let is_of_use = |reached: &ValidatorSet| {
             self.needs_carrier(validator, reached) && !(submits && reached.is_empty())
         };
-        put(&self.ways(&Some(self.reached().await).filter(is_of_use)?), request).await.ok()
+        put(&self.ways(&Some(self.reached(submits).await).filter(is_of_use)?), request).await.ok()
     }
 
     fn ways(&self, reached: &ValidatorSet) -> Vec<Api> {
@@ -115,9 +115,17 @@ impl Carriers {
         *self.survey.lock()
     }
 
-    async fn reached(&self) -> ValidatorSet {
+    /// A question that `submits` cannot go through observers, so it does not believe an earlier survey that has reached nobody.
+    async fn reached(&self, submits: bool) -> ValidatorSet {
+        let began = Instant::now();
+        let counts = |(reached, at): &(ValidatorSet, Instant)| {
+            at.elapsed() < SURVEY_LIFE && (!submits || !reached.is_empty() || *at >= began)
+        };
+        if let Some((reached, _)) = self.last_survey().filter(counts) {
+            return reached;
+        }
         let _alone = self.surveying.lock().await;
-        if let Some((reached, _)) = self.last_survey().filter(|(_, at)| at.elapsed() < SURVEY_LIFE) {
+        if let Some((reached, _)) = self.last_survey().filter(counts) {
             return reached;
         }
         let call = |validator| async move {

@@ -52,7 +52,7 @@ impl Placings {
     }
 
     /// Whether `row` answers a hold that has not been found.
-    fn lacks(&self, row: &Row) -> bool {
+    pub fn lacks(&self, row: &Row) -> bool {
         answered_hold(row).is_some() && self.behind(row).is_none()
     }
 
@@ -73,7 +73,7 @@ impl Placings {
 
 impl Adapter {
     /// Labels the `rows` of an account's statement that begins at `since`, which may be before the index does.
-    pub(super) async fn label_statement(
+    pub async fn label_statement(
         &self,
         account: AccountId,
         since: Timestamp,

@@ -13,7 +13,17 @@ use crate::problem::Result;
 /// expression up by itself, so it stays whole while an earlier release has the database.
 const LIKENESS: &str = "substr(line, 45, 47)";
 
+/// Of the member's lines, only a return has a tag beside its key.
+const RETURNS: &str = "key IS NOT NULL AND tag IS NOT NULL";
+
 impl IndexWriter {
+    /// It costs only a return a write, but the first call reads all lines.
+    pub fn keep_likenesses_of_returns(&mut self) -> rusqlite::Result<()> {
+        let sql =
+            format!("CREATE INDEX IF NOT EXISTS returns_by_likeness ON lines ({LIKENESS}) WHERE {RETURNS}");
+        self.database.write(|transaction| transaction.execute_batch(&sql))
+    }
+
     /// It costs each later payment a write, so only an adapter that needs it calls this.
     pub fn keep_likenesses(&mut self) -> rusqlite::Result<()> {
         let sql =
@@ -23,14 +33,17 @@ impl IndexWriter {
 }
 
 impl Index {
-    /// The lines from the member's accounts that have this amount and this reference, and that `fit`.
+    /// The lines from the member's accounts that have this amount and this reference, and that `fit`. They are returns
+    /// if it asks for `returns`.
     pub fn sent_like(
         &self,
         amount: u64,
         reference: &str,
+        returns: bool,
         fits: impl Fn(&Booked) -> bool,
     ) -> Result<Vec<Booked>> {
-        let sql = format!("SELECT line FROM lines WHERE key IS NOT NULL AND {LIKENESS} BETWEEN ? AND ?");
+        let among = if returns { RETURNS } else { "key IS NOT NULL" };
+        let sql = format!("SELECT line FROM lines WHERE {among} AND {LIKENESS} BETWEEN ? AND ?");
         let least = encode(&(amount, reference));
         let most = [&least[..], &[u8::MAX; 47]].concat();
         let found = block_in_place(|| {

@@ -20,12 +20,25 @@ impl Adapter {
     pub(super) async fn ids_of(&self, rows: &[Row], placings: &Placings) -> Result<Vec<Option<Ids>>> {
         let mut all = Vec::new();
         for row in rows {
-            let first = placings.behind(row).cloned().unwrap_or_else(|| Booked::from(row.clone()));
-            let text = self.text_of(&first)?;
-            let uetr = Tag(row.line.detail.tag.unwrap_or_default()).to_string();
+            let (tag, mut first) =
+                (Tag(row.line.detail.tag.unwrap_or_default()), placings.behind(row).cloned());
+            if lacks_hold(row, placings) {
+                first = self
+                    .iso
+                    .inbox
+                    .with_tag(tag)?
+                    .into_iter()
+                    .map(|its| its.booked)
+                    .find(|its| its.hold == row.hold);
+            }
+            // Only the hold's line shows whether the tag is a UETR.
+            let is_in_doubt = first.is_none() && lacks_hold(row, placings);
+            let first = first.unwrap_or_else(|| Booked::from(row.clone()));
+            let (text, uetr) = (self.text_of(&first)?, tag.to_string());
+            let has_text = text.is_some();
             all.push(match text.filter(|text| may_be_cut(&row.line) || !text.contains(&uetr)) {
                 Some(text) => self.iso.for_callers.instruction(text).await.ok().map(|message| message.ids),
-                None if mark::lacks_uetr(first.id) && first.has_message() => {
+                None if is_in_doubt && !has_text || mark::lacks_uetr(first.id) && first.has_message() => {
                     Some(Ids { end_to_end: whole_reference(&row.line).into(), ..Ids::default() })
                 }
                 None => None,
@@ -34,6 +47,22 @@ impl Adapter {
         }
         Ok(all)
     }
+
+    /// The holds behind these rows of an account's feed. It reads that of a message from the chain if it is older than the index.
+    pub(super) async fn placings_in_feed(&self, account: AccountId, rows: &mut [Row]) -> Result<Placings> {
+        let placings = Placings::of(&*rows, &self.index)?;
+        match rows.iter().find(|row| lacks_hold(row, &placings)).map(|row| row.time) {
+            Some(since) => {
+                Ok(self.in_time(self.label_statement(account, since, rows)).await.unwrap_or(placings))
+            }
+            None => Ok(placings),
+        }
+    }
+}
+
+/// Whether `row` answers the hold of a message, and that hold's line has not been found.
+fn lacks_hold(row: &Row, placings: &Placings) -> bool {
+    row.line.detail.digest.is_some() && placings.lacks(row)
 }
 
 fn may_be_cut(Line { transfer, detail }: &Line) -> bool {

@@ -32,6 +32,7 @@ const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS compared_accounts (accounts BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS compared (place BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS missing (number INTEGER PRIMARY KEY, payer INTEGER NOT NULL, line BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS doubted (time INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS by_payer ON missing (payer)";
 const LAST_NUMBER: &str = "SELECT coalesce(max(number), 0) FROM letters";
 /// A page looks at so many of all callers' letters.
@@ -63,6 +64,8 @@ pub enum Queue {
     From(AccountId),
     /// From unknown accounts at the same member, or from this account to unknown ones. Most never had a message, so they must not hold up the bank's own.
     Beside(AccountId),
+    /// From a member at which no listed bank has an account, so that no adapter can be asked.
+    Unasked,
 }
 
 impl Queue {
@@ -70,6 +73,7 @@ impl Queue {
         match self {
             Self::From(account) => account.0.into(),
             Self::Beside(account) => !i64::from(account.0),
+            Self::Unasked => i64::MIN,
         }
     }
 }
@@ -100,7 +104,7 @@ impl Inbox {
                 .exists([&accounts])?
             {
                 transaction.execute_batch(
-                    "DELETE FROM compared; DELETE FROM missing; DELETE FROM compared_accounts",
+                    "DELETE FROM compared; DELETE FROM missing; DELETE FROM doubted; DELETE FROM compared_accounts",
                 )?;
                 transaction.execute("INSERT INTO compared_accounts VALUES (?)", [&accounts])?;
             }
@@ -145,6 +149,13 @@ impl Inbox {
         Ok(self
             .readers
             .query(sql, [number, PAGE_LETTERS_MAX as i64], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
+    }
+
+    /// A missing line up to this time may have had its letter, which was dropped before the two were compared.
+    pub fn doubted_until(&self) -> Result<Timestamp> {
+        let time: Vec<i64> =
+            self.readers.query("SELECT coalesce(max(time), 0) FROM doubted", [], |row| row.get(0))?;
+        Ok(Timestamp(time[0] as u64))
     }
 
     pub fn has(&self, booked: &Booked) -> Result<bool> {
@@ -237,6 +248,7 @@ impl Store {
                 Change::Compared(compared, missing) => {
                     run(transaction, "DELETE FROM compared", &[])?;
                     run(transaction, "INSERT INTO compared VALUES (?)", params![encode(compared)])?;
+                    self.note_doubts(transaction, missing)?;
                     for (queue, proved) in missing {
                         run(
                             transaction,
@@ -253,6 +265,16 @@ impl Store {
         }
         let Some(block_time) = block_time else { return Ok(()) };
         self.prune(transaction, time::ago(self.keeping, block_time), changes.len() + PRUNING_LEAD_LETTERS)
+    }
+
+    /// Each new letter drops those that are `keep_days` older.
+    fn note_doubts(&self, transaction: &Transaction, missing: &[(Queue, Proved)]) -> rusqlite::Result<()> {
+        let newest: i64 = transaction.prepare_cached(LAST_NUMBER)?.query_row([], |row| row.get(0))?;
+        let kept_from = time::ago(self.keeping, Timestamp(newest as u64));
+        let times = missing.iter().map(|(_, proved)| proved.booked.time);
+        let Some(last) = times.filter(|time| *time < kept_from).max() else { return Ok(()) };
+        run(transaction, "DELETE FROM doubted WHERE time <= ?", params![last.0 as i64])?;
+        run(transaction, "INSERT INTO doubted VALUES (?)", params![last.0 as i64])
     }
 
     fn add(

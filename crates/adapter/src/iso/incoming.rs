@@ -129,7 +129,12 @@ impl Adapter {
         if booked.placed_hold().is_some()
             && filed.iter().chain(&self.index.candidates(tag, is_rival)?).any(is_rival)
         {
-            let standing = self.read_fresh(|index| index.candidates(tag, is_rival)).await?;
+            // It only narrows the search, so a failure counts as a rival.
+            let counts = |index: &Index, other: &Booked| {
+                is_rival(other) && self.is_held_again(index, other, booked) != Ok(true)
+            };
+            let standing =
+                self.read_fresh(|index| index.candidates(tag, |other| counts(index, other))).await?;
             let is_first = |other: &Booked| {
                 filed.contains(other) || (other.height, other.index) < (booked.height, booked.index)
             };

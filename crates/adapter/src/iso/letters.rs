@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use switchyard_types::Timestamp;
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
@@ -91,6 +90,8 @@ pub async fn get_inbox(
             break adapter.require_not_superseded().map(|()| letters)?;
         }
         letters.retain(|letter| letter.proved.stands(client));
+        let interrupted = adapter.interrupted_among(&letters).await;
+        letters.retain(|letter| letter.proved.booked.hold.is_none_or(|hold| !interrupted.contains(&hold)));
         if !letters.is_empty() {
             break letters;
         }
@@ -145,9 +146,7 @@ pub async fn get_missing(
     let (inbox, mut page) = (&adapter.iso.inbox, MissingPage { payments: Vec::new(), next: None });
     // Only the adapter that pays compares its inbox with the chain.
     adapter.in_time(adapter.tenure()).await?;
-    // Each new letter drops those that are `keep_days` older, so an earlier line's letter may have come and gone.
-    let kept_from = time::ago(adapter.config.keeping(), Timestamp(inbox.end()? as u64));
-    let (after, mut last) = (query.after.unwrap_or(0), None);
+    let (doubted_until, after, mut last) = (inbox.doubted_until()?, query.after.unwrap_or(0), None);
     // A line has a row for each adapter that is asked for it, and those may begin on the page before.
     for (number, proved) in inbox.missing_after(after.saturating_sub(1))? {
         let is_repeat = last.replace(proved.clone()).as_ref() == Some(&proved);
@@ -160,7 +159,7 @@ pub async fn get_missing(
         let is_due = mark::is_marked(&id.0) || is_banks(&line.transfer.from) && is_banks(&line.transfer.to);
         if is_due
             && !is_repeat
-            && *time >= kept_from
+            && *time > doubted_until
             && caller.lists(line.transfer.to)
             && proved.stands(&adapter.client)
             && !inbox.has(&proved.booked)?

@@ -16,6 +16,7 @@ mod frame;
 mod hearsay;
 mod inbox;
 mod incoming;
+mod interrupted;
 mod keys;
 mod letters;
 mod mention;
@@ -63,6 +64,7 @@ pub struct Iso {
     turns: turns::Turns,
     witnesses_turns: witnesses::Turns,
     certified: incoming::Certified,
+    pub undone_accepts: interrupted::UndoneAccepts,
     /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
     secret: [u8; 32],
 }
@@ -95,8 +97,13 @@ impl Iso {
             turns: Default::default(),
             witnesses_turns: Default::default(),
             certified: Default::default(),
+            undone_accepts: Default::default(),
             secret,
         })
+    }
+
+    pub fn has_banks(&self) -> bool {
+        !self.directory.is_empty()
     }
 
     /// Whether it looks for payments by their amounts and references.

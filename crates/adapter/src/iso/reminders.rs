@@ -42,12 +42,13 @@ impl Adapter {
         let mut tasks = JoinSet::new();
         for (payer, courier) in &self.iso.directory.couriers {
             for queue in [Queue::From(*payer), Queue::Beside(*payer)] {
-                tasks.spawn(self.clone().keep_reminding(queue, courier.clone()));
+                tasks.spawn(self.clone().keep_reminding(queue, Some(courier.clone())));
             }
         }
         if tasks.is_empty() {
             return std::future::pending().await;
         }
+        tasks.spawn(self.clone().keep_reminding(Queue::Unasked, None));
         tasks.spawn(async move {
             loop {
                 self.compare_during_tenure().await.ok();
@@ -79,10 +80,13 @@ impl Adapter {
                         && !inbox.has(&booked)?
                     {
                         // An account that no directory here has had may have been a bank's.
-                        let queues = match banks.contains_key(&to) || !banks.contains_key(&from) {
+                        let mut queues = match banks.contains_key(&to) || !banks.contains_key(&from) {
                             true => self.queues_for(from, &mut members).await?,
                             false => vec![Queue::Beside(from)],
                         };
+                        if queues.is_empty() && mark::is_marked(&booked.id.0) {
+                            queues.push(Queue::Unasked);
+                        }
                         let proved = Proved { generation, booked };
                         missing.extend(queues.into_iter().map(|queue| (queue, proved.clone())));
                     }
@@ -133,7 +137,7 @@ impl Adapter {
 
     /// Each round takes the newest, and goes on through the older ones. So those that are not to be had hold up no other.
     /// It takes only one at a time of those that are no longer [due](Self::oldest_due).
-    async fn keep_reminding(self: Arc<Self>, queue: Queue, courier: Arc<Courier>) -> Infallible {
+    async fn keep_reminding(self: Arc<Self>, queue: Queue, courier: Option<Arc<Courier>>) -> Infallible {
         let page = |below, most| self.iso.inbox.missing(queue, below, most).unwrap_or_default();
         let (mut reached, mut slowly_reached) = (i64::MAX, i64::MAX);
         loop {
@@ -145,7 +149,8 @@ impl Adapter {
             [reached, slowly_reached] =
                 [&due, &any].map(|page| page.last().map_or(i64::MAX, |(number, _)| *number));
             missing.extend(due.into_iter().chain(any));
-            let pursuits = missing.iter().map(|(number, proved)| self.pursue(*number, proved, &courier));
+            let pursuits =
+                missing.iter().map(|(number, proved)| self.pursue(*number, proved, courier.as_deref()));
             if !join_all(pursuits).await.contains(&Ok(true)) {
                 sleep(PAUSE).await;
             }
@@ -154,13 +159,15 @@ impl Adapter {
 
     /// True once the message has come or its payment has been undone. A refusal settles nothing, since it may be that of a standby
     /// which lacks the payer's outbox.
-    async fn pursue(&self, number: i64, proved: &Proved, courier: &Courier) -> Result<bool> {
+    async fn pursue(&self, number: i64, proved: &Proved, courier: Option<&Courier>) -> Result<bool> {
         // An adapter that has been superseded would only have the message sent to its successor.
         self.tenure().await?;
         let (booked, inbox) = (&proved.booked, &self.iso.inbox);
         if proved.stands(&self.client) && !inbox.has(booked)? {
             let key = Tag::key_of(&booked.line.detail).expect("a line with a message has a key");
-            timeout(2 * DELIVERY_WAIT, courier.remind(key)).await.ok();
+            if let Some(courier) = courier {
+                timeout(2 * DELIVERY_WAIT, courier.remind(key)).await.ok();
+            }
             if !inbox.has(booked)? {
                 return Ok(false);
             }

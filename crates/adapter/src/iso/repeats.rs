@@ -71,7 +71,7 @@ impl Adapter {
         Ok(payments)
     }
 
-    /// With the message's `amount`, it also finds a clearing id's payment under a BIC that the adapter has never heard of.
+    /// With the message's `amount`, it also finds a return or a clearing id's payment under a BIC that the adapter has never heard of.
     pub(super) fn precedents(
         &self,
         index: &Index,
@@ -81,11 +81,12 @@ impl Adapter {
         let (directory, ids) = (&self.iso.directory, &instruction.ids);
         let is_same = |booked: &Booked| self.is_line_of(instruction, booked);
         let mut identities = instruction.identities(directory);
+        let is_return = matches!(instruction.form, Form::Return(_));
         if let Some(amount) = amount
             && ids.uetr.is_none()
-            && directory.is_clearing_id(instruction.first_payer())
+            && (is_return || directory.is_clearing_id(instruction.first_payer()))
         {
-            for Booked { line, .. } in index.sent_like(amount, ids.reference(), is_same)? {
+            for Booked { line, .. } in index.sent_like(amount, ids.reference(), is_return, is_same)? {
                 let identity = instruction.identity(Tag(line.detail.tag.unwrap_or_default()));
                 if identity.is_of(&line) && !identities.contains(&identity) {
                     identities.push(identity);

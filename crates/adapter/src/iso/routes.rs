@@ -26,7 +26,6 @@ use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
 use super::status::{self, Status, Transaction};
 use super::xml::Rules;
 use super::{camt, letters};
-use crate::books::labels::Placings;
 use crate::caller::Caller;
 use crate::http::{BodyRule, Error, Farewell, Holder, Path, Query, Routes, Shared, Visit};
 use crate::json::{Following, Period};
@@ -247,8 +246,8 @@ async fn get_camt_054(
 ) -> Result<impl IntoResponse> {
     let unit = adapter.unit(adapter.own(&caller, account).await?.currency).await?;
     let page = adapter.feed(&Caller::of_account(account), query.after.as_deref(), query.wait()).await?;
-    let rows = Vec::from_iter(page.entries.into_iter().map(|entry| entry.row));
-    let placings = Placings::of(&rows, &adapter.index)?;
+    let mut rows = Vec::from_iter(page.entries.into_iter().map(|entry| entry.row));
+    let placings = adapter.placings_in_feed(account, &mut rows).await?;
     let message = camt::notification(account, unit, &rows, &adapter.ids_of(&rows, &placings).await?);
     Ok((XML, [("switchyard-cursor", page.cursor.to_string())], message))
 }

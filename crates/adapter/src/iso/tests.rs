@@ -205,3 +205,28 @@ fn a_date_begins_in_its_own_zone() {
     assert_eq!(start("2027-01-05-05:00", ":00Z"), "2027-01-05T05:00:00.000000Z");
     assert_eq!(start("2027-01-05", ":00+14:00"), "2027-01-04T10:00:00.000000Z");
 }
+
+/// A known issue: the payee gets the header with each transaction, so a delivery's size must bound it.
+#[test]
+#[should_panic(expected = "at most 65536 bytes")]
+fn a_message_with_a_long_application_header_is_read() {
+    payments(format!("<E><AppHdr><Sgntr>{}</Sgntr></AppHdr>{}</E>", "x".repeat(70_000), document())).unwrap();
+}
+
+/// A known issue: the parser searches the prefixes in force for each name.
+#[test]
+#[should_panic(expected = "at most 128 prefixes")]
+fn a_message_with_many_prefixes_is_read() {
+    let prefixes = String::from_iter((0..30).map(|n| format!(" xmlns:p{n}='urn:{n}'")));
+    let open =
+        String::from_iter((0..5).map(|n| format!("<E{}>", prefixes.replace(":p", &format!(":p{n}-")))));
+    payments(format!("{open}{}{}", document(), "</E>".repeat(5))).unwrap();
+}
+
+/// A known issue: the adapter decodes only UTF-8 and UTF-16.
+#[test]
+#[should_panic(expected = "neither UTF-8, nor UTF-16")]
+fn a_message_in_latin_1_is_read() {
+    let text = PAYMENT.replace("UTF-8", "ISO-8859-1").replace("Flour Mill", "Mühle");
+    payments(Vec::from_iter(text.chars().map(|it| u8::try_from(it).unwrap_or(b'?')))).unwrap();
+}

@@ -221,9 +221,16 @@ fn a_receipt_from_before_the_upgrade_goes_only_to_a_caller_whom_all_its_lines_co
 
 /// Runs `test` with both banks' adapters and the pacs.008, once a loss has undone its accept and its hold has expired.
 fn after_an_undone_accept(test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter; 2], &str)) {
+    after_an_undone_accept_on(Doomed::start(), test);
+}
+
+fn after_an_undone_accept_on(
+    mut doomed: Doomed,
+    test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter; 2], &str),
+) {
     use self::iso_banks::*;
 
-    let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
+    let mut banks = Banks::new();
     (banks.directory, banks.instant_seconds) = (banks.directory.replace("EUR", "XXX"), 40);
     let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
     let message = pacs_008(A, C, &uetr(1)).replace("EUR", "XXX");
@@ -237,14 +244,14 @@ fn after_an_undone_accept(test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter
     test(&doomed, &banks, [a, c], &message);
 }
 
-/// A known issue: the key cannot be freed, since another adapter may have called the payment rejected.
 #[test]
-#[should_panic(expected = "the letter has outlasted its hold")]
 fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
     use self::iso_banks::*;
 
     after_an_undone_accept(|doomed, _, [a, c], message| {
         assert_eq!(inbox(&c, "after=0")["letters"], json!([]), "the letter has outlasted its hold");
+        expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), "Send its message again");
+        a.get("/v1/payments/5b0e7c1a-3d42-4f6e-9a10-000000000001").fails(504, "unknown");
         let paying = hold(&a, &c, message.into());
         expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(1))])), "<TxSts>ACSC<");
         expect(&paying.join().unwrap(), SETTLED);
@@ -264,6 +271,36 @@ fn an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_a
             let reply = send(&banks.start(&doomed.net.folder, 0, dir), message);
             [&rejected("AB05"), "This repeats"].iter().for_each(|part| expect(&reply, part));
         }
+    });
+}
+
+/// A known issue: a standby has not seen the accept, and cannot tell that the bank has heard of no rejection.
+#[test]
+#[should_panic(expected = "the payment needs a new UETR")]
+fn a_standby_holds_an_instant_payment_again_whose_accept_a_loss_has_undone() {
+    after_an_undone_accept(|doomed, banks, [a, _c], message| {
+        let reply = send(&banks.start(&doomed.net.folder, 0, "standby"), message);
+        // It still has its note of the accept, and must neither pay nor reject.
+        expect(&send(&a, message), "<TxSts>PDNG<");
+        assert_eq!(doomed.run("balance 0").done()["held"], 0);
+        assert!(!reply.contains(&rejected("AB05")), "the payment needs a new UETR");
+    });
+}
+
+/// A known issue: an adapter of release 0.7.0 can run there, and would call the payment rejected once a second hold had settled.
+#[test]
+#[should_panic(expected = "the payment needs a new UETR")]
+fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again_on_an_older_network() {
+    use switchyard_harness::testnet::Spec;
+    use switchyard_types::{FaultModel, FormatVersion};
+
+    let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+    (spec.version, spec.test.opening_balance) = (FormatVersion::V3, 1000);
+    let mut net = Net::write(&spec);
+    net.start_all();
+    after_an_undone_accept_on(Doomed::of(net), |_, _, [a, c], message| {
+        assert_eq!(iso_banks::inbox(&c, "after=0")["letters"], json!([]));
+        assert!(!send(&a, message).contains(&rejected("AB05")), "the payment needs a new UETR");
     });
 }
 

@@ -9,7 +9,7 @@ use switchyard_types::*;
 use crate::fixture::{Folder, Net, PATIENCE};
 use crate::{OPENING, balance, new_key};
 
-fn pruning_net(version: FormatVersion) -> Net {
+pub fn pruning_net(version: FormatVersion) -> Net {
     let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     (spec.version, spec.test.opening_balance) = (version, OPENING);
     start_pruning(Net::write(&spec))
@@ -29,7 +29,7 @@ fn start_pruning(mut net: Net) -> Net {
 }
 
 /// Pays others until every block so far is pruned.
-fn prune(folder: &Folder) {
+pub fn prune(folder: &Folder) {
     let newest = folder.run("transfer --from 50 --to 60 --amount 1").done()["height"].take();
     let is_pruned =
         |validator| folder.run(&format!("block {newest} --validator {validator}")).json["error"] == "pruned";

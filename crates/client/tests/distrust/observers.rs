@@ -209,3 +209,21 @@ async fn an_accept_waits_for_the_only_holder_of_its_reference() {
 async fn a_late_accept_has_its_reference_although_its_only_holder_pauses() {
     assert_eq!(reference_of_accept(Duration::from_secs(60)).await, "ORDER-1", "the reference is lost");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_has_just_come_back_carries_a_submission_although_an_observer_is_listed() {
+    tick_while_idle();
+    let net = Fakes::start(&[SettlesAndRefuses(Cause::Expired); VALIDATORS]);
+    net.let_all_attest();
+    // Its port is taken, and refuses connections.
+    let (wall, mut network) = (tokio::net::TcpSocket::new_v4().unwrap(), net.client.network().clone());
+    wall.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    network.observers = vec![wall.local_addr().unwrap().to_string()];
+    network.validators[1..].iter_mut().for_each(|its| its.api = network.observers[0].clone());
+    let (client, payment) = (Client::new(network, Options::default()).unwrap(), net.payment(5, None));
+    net.set(0, Down);
+    client.with_timeout(Duration::from_secs(1)).block(Height(1)).await.unwrap_err();
+    net.set(0, SettlesAndRefuses(Cause::Expired));
+    let end = client.with_timeout(Duration::from_secs(5)).submit(&payment, None).await.unwrap_err();
+    assert!(end.is_refusal(Cause::Expired), "{end}");
+}

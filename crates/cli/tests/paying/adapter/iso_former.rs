@@ -182,15 +182,33 @@ fn a_message_from_an_account_that_its_payee_has_never_listed_is_missing_once() {
     assert_eq!(eventually(|| Some(missing(&b)).filter(|all| !all.is_empty())).len(), 1);
 }
 
-/// A known issue: the inbox may have had the older message, and have dropped it.
+#[test]
+fn a_message_from_a_member_without_a_listed_bank_is_missing() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
+    banks.directory = banks.entry(B, 1);
+    let b = banks.start(&net.folder, 1, "b");
+    assert_eq!(eventually(|| missing(&b).pop())["from"], 0);
+}
+
+#[test]
+fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing() {
+    expect_an_old_message_to_be_missing(false);
+}
+
+/// A known issue: a new comparison cannot tell whether the inbox has had the older message, and has dropped it.
 #[test]
 #[should_panic(expected = "the older message is left out")]
-fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing() {
+fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing_under_a_new_directory() {
+    expect_an_old_message_to_be_missing(true);
+}
+
+fn expect_an_old_message_to_be_missing(has_new_directory: bool) {
     use crate::calendar::{Calendar, DAY};
 
     let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
     banks.directory = banks.entry_with(A, 0).replace("EUR", "XXX");
-    let start = |calendar: &Calendar, dir: &str| {
+    let start = |banks: &Banks, calendar: &Calendar, dir: &str| {
         let briefly = |line: &str| {
             calendar.net.folder.write(&format!("{dir}/adapter.toml"), "keep_days = 7");
             calendar.command(line)
@@ -200,16 +218,25 @@ fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing() {
     let pay = |bank: &super::service::Http, number| {
         expect(&send(bank, &pacs_009(A, A, &uetr(number)).replace("EUR", "XXX")), PAID)
     };
-    pay(&start(&calendar, "first"), 1);
-    let standby = start(&calendar, "standby");
+    pay(&start(&banks, &calendar, "first"), 1);
+    let standby = start(&banks, &calendar, "standby");
     eventually(|| missing(&standby).pop());
     drop(standby);
     calendar.pass(8 * DAY);
-    let standby = start(&calendar, "standby");
+    let mut standby = start(&banks, &calendar, "standby");
     assert_eq!(missing(&standby).len(), 1);
     pay(&standby, 2);
     await_letter(&standby, &mut "0".into(), &uetr(2));
-    assert!(!missing(&standby).is_empty(), "the older message is left out");
+    if has_new_directory {
+        // The comparison has passed the older message once it lists this one.
+        pay(&start(&banks, &calendar, "first"), 3);
+        drop(standby);
+        banks.directory += &banks.entry_with(B, 1).replace("EUR", "XXX");
+        standby = start(&banks, &calendar, "standby");
+        eventually(|| missing(&standby).pop());
+    }
+    let is_older = |its: &serde_json::Value| uetr(1).contains(its["tag"].as_str().unwrap());
+    assert!(missing(&standby).iter().any(is_older), "the older message is left out");
 }
 
 #[test]
@@ -229,4 +256,54 @@ fn a_member_that_has_retired_is_no_witness() {
     let reply = send(&a, &pacs_009(A, B, &uetr(1)).replace("EUR", "XXX"));
     expect(&reply, PAID);
     assert_eq!(inbox(&b, "after=0")["letters"], serde_json::json!([]), "the leaver's word has counted");
+}
+
+/// A known issue: the chain has no `TxId` beside a UETR, and the enquiry may be about a rejected message with the same UETR.
+#[test]
+#[should_panic(expected = "the settled payment gets no status")]
+fn an_enquiry_with_both_ids_gets_its_status_although_no_adapter_has_the_message() {
+    let (net, banks, ids) = (start_net(), Banks::new(), element("TxId", "T-1") + &uetr(1));
+    expect(&send(&banks.start(&net.folder, 0, "first"), &pacs_009(A, A, &ids)), PAID);
+    let standby = banks.start(&net.folder, 0, "standby");
+    let ask = |ids: &str| send(&standby, &pacs_028(&[&original(ids), &agents(A, A)]));
+    expect(&ask(&uetr(1)), PAID);
+    assert!(ask(&ids).contains(PAID), "the settled payment gets no status");
+}
+
+/// A known issue: the copy is what a repeat, an enquiry and a return are compared with.
+#[test]
+#[should_panic(expected = "the payer's adapter has kept the name")]
+fn the_names_of_an_instant_payment_stay_only_at_the_payees_adapter() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let named = element("Cdtr/Nm", "Flour Mill") + "</CdtTrfTxInf>";
+    let paying = hold(&a, &b, pacs_008(A, B, &uetr(1)).replace("</CdtTrfTxInf>", &named));
+    expect(&send(&b, &pacs_002("ACCP", &[&original(&uetr(1))])), PAID);
+    expect(&paying.join().unwrap(), PAID);
+    drop(a);
+    let has_name = |file: std::fs::DirEntry| {
+        String::from_utf8_lossy(&std::fs::read(file.path()).unwrap()).contains("Flour Mill")
+    };
+    let mut files = std::fs::read_dir(net.folder.path("a/data")).unwrap().flatten();
+    assert!(!files.any(has_name), "the payer's adapter has kept the name");
+}
+
+/// A known issue: a `TxId` is forgotten with its line, so the message looks just like the repeat of a forgotten one.
+#[test]
+#[should_panic(expected = "the new message is not paid")]
+fn a_new_message_that_is_dated_before_the_index_is_paid() {
+    use crate::calendar::{Calendar, DAY};
+
+    let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let day = element("IntrBkSttlmDt", &format!("{:.10}Z", jiff::Timestamp::now().to_string()));
+    for days in [0, 40, 40] {
+        calendar.pass(days * DAY);
+        calendar.run("transfer --from 2 --to 3 --amount 1").done();
+    }
+    let a = banks.start_by(|line| calendar.command(line), &calendar.net.folder, 0, "a");
+    let message = pacs_009(A, A, &element("TxId", "1")).replace("EUR", "XXX");
+    let reply = send(&a, &message.replace("</GrpHdr>", &(day + "</GrpHdr>")));
+    assert!(!reply.contains("history_missing"), "the new message is not paid");
+    expect(&reply, PAID);
 }

@@ -6,7 +6,8 @@ use super::iso_banks::*;
 use super::messages::{expect, rejected, send};
 use super::service::Http;
 use super::{eventually, start_net};
-use crate::fixture::Folder;
+use crate::fixture::{Folder, Net};
+use crate::pruned::{prune, pruning_net};
 use crate::{OPENING, balance};
 
 const PAID: &str = "<TxSts>ACSC<";
@@ -263,4 +264,71 @@ fn a_reminder_brings_a_repeat_that_has_the_uetr_and_another_date() {
         std::fs::remove_file(net.folder.path(format!("standby/data/{file}"))).unwrap();
     }
     await_letter(&banks.start(&net.folder, 0, "standby"), &mut "0".into(), &uetr(1));
+}
+
+/// A known issue: the line looks just like a customer's, which has no message.
+#[test]
+#[should_panic(expected = "the payment of 0.7.0 is left out")]
+fn a_message_of_0_7_0_from_an_account_that_its_payee_has_never_listed_is_missing() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    Payer::Release070.prepare(&net.folder, &pacs_009(A, B, &uetr(1)));
+    // The comparison has passed the first payment once it lists this one.
+    expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(2))), "undelivered");
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
+    let b = banks.start(&net.folder, 1, "b");
+    let missing = || b.get("/v1/iso20022/missing").json(200)["payments"].as_array().unwrap().len();
+    assert_eq!(
+        eventually(|| Some(missing()).filter(|count| *count > 0)),
+        2,
+        "the payment of 0.7.0 is left out"
+    );
+}
+
+/// B accepts two instant payments, of which the first has no UETR. Its adapter then lacks their holds, and their
+/// letters too unless it `has_letters`. `between` runs before the accepts. Gives B's camt.054 and camt.053.
+fn entries_without_holds(net: &Net, has_letters: bool, between: impl FnOnce(&Folder)) -> [String; 2] {
+    let (mut banks, folder, all) = (Banks::new(), &net.folder, [element("TxId", "1"), uetr(1)]);
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(folder, member, dir));
+    let paying = all.each_ref().map(|ids| hold(&a, &b, pacs_008(A, B, ids).replace("EUR", "XXX")));
+    between(folder);
+    let last = folder.run("transfer --from 8 --to 9 --amount 1").done()["height"].take();
+    let since = folder.run(&format!("block {last}")).done()["time"].take();
+    for (ids, paying) in all.iter().zip(paying) {
+        expect(&send(&b, &pacs_002("ACCP", &[&original(ids), &agents(B, A)])), PAID);
+        expect(&paying.join().unwrap(), PAID);
+    }
+    drop((a, b));
+    let index = rusqlite::Connection::open(folder.path("b/data/index.db")).unwrap();
+    index.execute_batch(&format!("DELETE FROM lines WHERE place < {last} << 16")).unwrap();
+    drop(index);
+    for file in ["inbox.db", "inbox.db-wal"].iter().filter(|_| !has_letters) {
+        std::fs::remove_file(folder.path(&format!("b/data/{file}"))).unwrap();
+    }
+    let b = banks.start(folder, 1, "b");
+    ["notifications".into(), format!("statement?since={}", since.as_str().unwrap())].map(|path: String| {
+        let entries = b.get(&format!("/v1/iso20022/accounts/1/{path}")).body;
+        assert_eq!(entries.matches("<Ntry>").count(), 2, "{entries}");
+        assert!(!entries.replace(&uetr(1), "").contains("<UETR>"), "an entry invents a UETR");
+        entries
+    })
+}
+
+#[test]
+fn an_entry_has_only_its_true_uetr_although_the_index_begins_after_its_hold() {
+    entries_without_holds(&Net::start(1000), false, |_| ()).iter().for_each(|its| expect(its, &uetr(1)));
+}
+
+#[test]
+fn an_entry_has_only_its_true_uetr_although_its_hold_is_pruned() {
+    let net = pruning_net(FormatVersion::NEWEST);
+    entries_without_holds(&net, true, prune).iter().for_each(|its| expect(its, &uetr(1)));
+}
+
+/// A known issue: neither the hold's line nor its letter is left to show that the tag is a UETR.
+#[test]
+#[should_panic(expected = "the entry lacks its UETR")]
+fn an_entry_has_only_its_true_uetr_although_its_hold_is_pruned_and_its_letter_is_lost() {
+    let entries = entries_without_holds(&pruning_net(FormatVersion::NEWEST), false, prune);
+    assert!(entries.iter().all(|its| its.contains(&uetr(1))), "the entry lacks its UETR");
 }

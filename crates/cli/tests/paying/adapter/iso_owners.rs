@@ -1,7 +1,7 @@
 //! Whose payment a line is, where its accounts or its BIC alone would mislead.
 
 use super::iso_banks::*;
-use super::messages::{expect, rejected, send};
+use super::messages::{REPEATED, expect, rejected, send};
 use super::{eventually, start_net};
 use crate::calendar::{self, Calendar, DAY};
 use crate::{OPENING, balance};
@@ -180,12 +180,12 @@ fn return_to_a_new_bic(folder: &crate::fixture::Folder, banks: &mut Banks, dir: 
 fn a_return_under_a_former_bics_key_comes_to_one_standby_and_is_not_rejected_by_another() {
     let (net, mut banks) = (start_net(), Banks::new());
     let back = return_to_a_new_bic(&net.folder, &mut banks, "a-standby");
-    expect(&send(&banks.start(&net.folder, 1, "b-standby"), &back), PENDING);
+    expect(&send(&banks.start(&net.folder, 1, "b-standby"), &back), REPEATED);
+    // Only the other bank's adapter can tell whether a new return has an original.
+    expect(&send(&banks.start(&net.folder, 1, "b-third"), &back.replace(">R<", ">S<")), PENDING);
 }
 
-/// A known issue: the return's key has the old BIC, which neither its message nor any adapter names.
 #[test]
-#[should_panic(expected = "the paid return is rejected")]
 fn a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic() {
     let (net, mut banks) = (start_net(), Banks::new());
     let back = return_to_a_new_bic(&net.folder, &mut banks, "a");
@@ -193,6 +193,8 @@ fn a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic() {
         [(0, "a-standby"), (1, "b-standby")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     let reply = eventually(|| Some(send(&b, &back)).filter(|reply| !reply.contains(PENDING)));
     assert!(!reply.contains("RJCT"), "the paid return is rejected");
+    expect(&reply, REPEATED);
+    assert_eq!(balance(&net.folder, 0), OPENING - 400);
 }
 
 /// A known issue: the directory changes just as it does when a bank gets a new BIC, and that bank's `TxId` must not pay again.
