@@ -300,7 +300,9 @@ fn entries_without_holds(net: &Net, has_letters: bool, between: impl FnOnce(&Fol
     }
     drop((a, b));
     let index = rusqlite::Connection::open(folder.path("b/data/index.db")).unwrap();
-    index.execute_batch(&format!("DELETE FROM lines WHERE place < {last} << 16")).unwrap();
+    // The adapter must drop them itself, or it would take its index for damaged.
+    let early = format!("DELETE FROM lines WHERE place < {last} << 16");
+    index.execute_batch(&format!("CREATE TRIGGER early AFTER UPDATE ON span BEGIN {early}; END")).unwrap();
     drop(index);
     for file in ["inbox.db", "inbox.db-wal"].iter().filter(|_| !has_letters) {
         std::fs::remove_file(folder.path(&format!("b/data/{file}"))).unwrap();

@@ -1,7 +1,7 @@
 //! Whose payment a line is, where its accounts or its BIC alone would mislead.
 
 use super::iso_banks::*;
-use super::messages::{REPEATED, expect, rejected, send};
+use super::messages::{expect, rejected, send};
 use super::{eventually, start_net};
 use crate::calendar::{self, Calendar, DAY};
 use crate::{OPENING, balance};
@@ -180,7 +180,8 @@ fn return_to_a_new_bic(folder: &crate::fixture::Folder, banks: &mut Banks, dir: 
 fn a_return_under_a_former_bics_key_comes_to_one_standby_and_is_not_rejected_by_another() {
     let (net, mut banks) = (start_net(), Banks::new());
     let back = return_to_a_new_bic(&net.folder, &mut banks, "a-standby");
-    expect(&send(&banks.start(&net.folder, 1, "b-standby"), &back), REPEATED);
+    let reply = send(&banks.start(&net.folder, 1, "b-standby"), &back);
+    [PAID, "This repeats"].iter().for_each(|part| expect(&reply, part));
     // Only the other bank's adapter can tell whether a new return has an original.
     expect(&send(&banks.start(&net.folder, 1, "b-third"), &back.replace(">R<", ">S<")), PENDING);
 }
@@ -193,7 +194,7 @@ fn a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic() {
         [(0, "a-standby"), (1, "b-standby")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     let reply = eventually(|| Some(send(&b, &back)).filter(|reply| !reply.contains(PENDING)));
     assert!(!reply.contains("RJCT"), "the paid return is rejected");
-    expect(&reply, REPEATED);
+    [PAID, "This repeats"].iter().for_each(|part| expect(&reply, part));
     assert_eq!(balance(&net.folder, 0), OPENING - 400);
 }
 
