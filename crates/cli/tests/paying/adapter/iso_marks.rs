@@ -305,7 +305,7 @@ fn entries_without_holds(net: &Net, has_letters: bool, between: impl FnOnce(&Fol
     index.execute_batch(&format!("CREATE TRIGGER early AFTER UPDATE ON span BEGIN {early}; END")).unwrap();
     drop(index);
     for file in ["inbox.db", "inbox.db-wal"].iter().filter(|_| !has_letters) {
-        std::fs::remove_file(folder.path(&format!("b/data/{file}"))).unwrap();
+        std::fs::remove_file(folder.path(format!("b/data/{file}"))).unwrap();
     }
     let b = banks.start(folder, 1, "b");
     ["notifications".into(), format!("statement?since={}", since.as_str().unwrap())].map(|path: String| {
