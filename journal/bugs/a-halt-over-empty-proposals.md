@@ -18,5 +18,6 @@
 `it_goes_on_after_a_loss_that_has_given_up_only_empty_proposals` and `a_block_that_shares_its_commit_with_empty_proposals_is_taken_back_and_fetched_again` failed before that.
 A validator sees only the recovery's height. So if that one commit holds a rival of the standing blocks, it is dropped, where it used to be kept for the record.
 
-**What is left.** A model found on real processes that a validator still halts if the recovery built on a sealed block in place of its empty proposal. The recovery then lies beyond its last commit, and the certificate looks the same as one that gives up its newest block.
-Cutting the log whenever it ends with an empty proposal should cure it, but would also drop more undone blocks that are now kept for the record. We have not tried that. `known_bug_a_recovery_beyond_an_empty_proposal_strands_a_validator_whose_blocks_stand` shows it.
+**A recovery on a sealed block.** A model found on real processes that a validator still halted if the recovery built on a sealed block in place of its empty proposal. The recovery then lies beyond its last commit, and the certificate looks the same as one that gives up its newest block.
+It now takes the empty proposals back in that case too. If its newest block is given up as well, it finds that out after the restart, and halts then. The cost is that an undone block which shares its commit with those proposals is dropped, and not kept for the record.
+`a_recovery_beyond_an_empty_proposal_has_that_taken_back` was an expected failure until then.

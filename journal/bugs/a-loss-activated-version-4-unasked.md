@@ -6,10 +6,10 @@
 
 **Cause.** Only version 4 can keep anything, and the drafter chose it whenever all answering validators could run it.
 
-**Fix.** An activation cannot be undone, so it stays the members' choice. A loss on version 3 now does what it did in release 0.7.0. The commands list what is not kept, and say that `--activate` would keep it.
+**First fix.** A loss on version 3 stayed in that version, unless its drafter gave a new option, `--activate`. We changed the promise to allow that. But the promise was that only a motion activates a version, and only once enough validators are ready, so a model that audited the promises refused it.
 
-**Not chosen.** Refusing until the drafter chooses would break scripts that follow the old runbook, in the middle of an outage.
+**Fix.** The option is gone, and the promise has its old words. A decision names a version only if a motion has activated it, on the kept chain or a lost one. `show` and `submit` refuse any other.
 
-**Test.** `a_loss_activates_version_4_only_if_the_members_ask_for_it`. Two tests of `old_backups.rs` now give the option.
+**Tests.** `a_loss_activates_no_version_and_brings_back_no_order_that_an_earlier_loss_has_undone` and `a_decision_that_names_a_version_which_was_never_active_is_not_borne_out`. Two tests of `old_backups.rs` now activate version 4 by a motion first.
 
-**Cost.** Without the option, a network on version 3 has that version's bugs in a loss too.
+**Cost.** A network on version 3 has that version's bugs in a loss too. The commands list what is not kept.

@@ -6,8 +6,13 @@
 
 **Cause.** The old ledger makes that recovery's block, and applied only the decision's account numbers.
 
-**Fix.** Both ledgers call `EpochConfig::take_loss`. The old one does so only if the loss names version 4 or later, as no stored one does. The drafter names version 4 if it was active, or [if the members ask for it](a-loss-activated-version-4-unasked.md).
+**Fix in version 4.** Both ledgers call `EpochConfig::take_loss`. The old one does so only if the loss names version 4 or later, as no stored one does. The drafter names version 4 if a motion had activated it.
 
-**Tests.** Both tests of `old_backups.rs` were expected failures until then.
+**Fix in version 3.** There the number still came back, as the script that first showed it did again. That block cannot change, since validators of 0.7.0 must compute the same one, and they take no other number for an admission. But its header records the next member's number.
+So the commands take the next number from the recorded losses too. In version 4 an admission may pass over numbers, which retires them. In version 3 the commands refuse, and say to activate version 4 first.
 
-**Cost.** Such a recovery activates version 4, so validators cannot go back to 0.7.0 after it.
+**Not chosen.** Having the loss activate version 4 [broke a promise](a-loss-activated-version-4-unasked.md). A second decision would retire the number, but the first has ended the stall, so the chain overtakes its base.
+
+**Tests.** `no_member_gets_the_number_of_an_undone_newcomer` and `it_stays_in_a_version_that_was_activated` failed before their fixes. `from_version_4_on_an_admission_retires_the_numbers_that_it_passes_over` tests the ledger's rule.
+
+**Cost.** After such a loss, nobody is admitted until version 4 is active. The ledger of version 4 no longer refuses a number that is too high, so only the commands do. A command of 0.7.0 still proposes the undone number.

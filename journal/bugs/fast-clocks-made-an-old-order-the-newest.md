@@ -12,5 +12,4 @@
 
 **Two ended generations.** A model that audited the manual saw that block time still ranked their orders. Orders now rank by the handoff that ended or superseded their generation. `orders_rank_by_their_generations_whatever_the_clocks_said` failed before that.
 
-**What is left.** A loss lists the generations that it supersedes by their marks, so block time still ranks the orders of two that one loss has superseded. What that loss kept is applied after both.
-`known_bug_block_time_ranks_the_orders_of_generations_that_one_loss_has_superseded` shows it.
+**Generations that one loss has superseded.** Block time still ranks their orders, but those [no longer count](a-loss-brought-back-an-undone-order.md). What that loss kept stands for them.

@@ -10,6 +10,9 @@
 
 **Tests.** `a_loss_freezes_the_accounts_whose_orders_only_replaced_keys_prove` failed before the fix. `replaced_keys_neither_lift_a_freeze_nor_give_an_account_a_key` guards the other side.
 
+**A forged unfreeze.** A model that read the code saw that such an unfreeze still lifted a freeze which only replaced keys prove, so one liar with those keys could cancel it. It now lifts nothing, and `replaced_keys_do_not_lift_a_freeze_that_only_they_prove` failed before that.
+If a validator has missed a true unfreeze of that kind, the account stays frozen, and its member sees that before approving.
+
 **Cost.** A liar with a quorum of replaced keys can have a loss freeze accounts, unless the members go `--without` it.
 
 **What is left.** Such a record is undone, as `known_bug_a_loss_undoes_a_record_that_only_replaced_keys_prove` shows.

@@ -19,4 +19,13 @@ Going back by a whole window of blocks after every second loss would send most f
 
 **Undone newcomers beside release 0.7.0.** That release neither dials a retired number nor answers its notice, so the newcomer gets no byte that tells it from one whose peers are down. `undone_newcomer_runs_on_beside_0_7.py` shows it.
 
+**Mending below a loss that built on sealed blocks.** We looked at holding fetched commits back until a hash ties them to the recovery's block. But nothing records how far below a loss the sealed blocks begin, so it would have to cover a whole window of proposals below every loss.
+Patches end at their size, at a peer's turn and at the edge of a hole, and honest peers may each hold only a part of that window. History that can be mended today would then stay lost.
+
+**A loss that very few have sealed.** If no more validators than can lie show it, they may have made it up, and a draft that covered it would sign whatever they like. Its own drafter knows what the members approved.
+
+**The later operator keys' approvals, and a drafter that knew nothing of them.** Without those approvals, a loss looks just like the work of thieves of the replaced keys. Whoever has seen the later keys must refuse it until an operator gives it the new checkpoint.
+
+**An early activation.** No message proves which release a machine runs, or that it will still run a second later.
+
 **The survivor of an unrelated recovery.** Of the peers that name the other chain, f may lie and the rest may themselves have been left behind. With fewer than a quorum, the same words could halt a validator of the chain that stands. So it stays stalled, and answers nothing.

@@ -93,7 +93,7 @@ pub struct Undone {
     pub protocol: Option<String>,
     /// It is pending again, though a lost block may have cancelled it.
     pub switch: Option<Switch>,
-    /// The new epoch has this version, since a lost block has activated it or the decision needs it.
+    /// The new epoch has this version, since a motion has activated it. It is named if that block is lost, or for the salvage.
     pub version: Option<FormatVersion>,
     /// Every other set of members that a lost block has brought in. A quorum of each must approve too, or that set could go
     /// on with its own chain.

@@ -240,6 +240,13 @@ impl EpochChain {
         sets
     }
 
+    /// The lowest number that no member has had, as far as this chain's losses knew. One that went back to before version 3
+    /// has recorded the numbers of its lost chain, but has not retired them.
+    pub fn next_member(&self) -> ValidatorId {
+        let recorded = self.handoffs.iter().filter_map(Handoff::loss).map(|loss| loss.next_member);
+        ValidatorId(recorded.fold(self.current().committee().numbers() as u16, u16::max))
+    }
+
     pub fn network(&self) -> &NetworkId {
         &self.network
     }

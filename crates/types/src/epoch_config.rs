@@ -67,6 +67,14 @@ impl EpochConfig {
         ValidatorId(self.validators.len() as u16 - 1)
     }
 
+    /// Uses up the free numbers below `next`, so that no member gets them.
+    pub fn retire_numbers_below(&mut self, next: u16) {
+        while self.validators.len() < usize::from(next).min(limits::VALIDATORS_MAX) {
+            let nobody = self.admit(Account::RETIRED.key, Account::RETIRED.key);
+            self.retire(nobody);
+        }
+    }
+
     /// Takes the seat of a member that is not the last. If it was to lead first, the next by number does.
     pub fn retire(&mut self, member: ValidatorId) {
         let mut retired = self.committee().retired();

@@ -13,7 +13,8 @@ use crate::*;
 pub struct MembershipMotion {
     /// Must equal [`Header::motions`] when it is ordered, so approvals are used once and lapse.
     pub number: u64,
-    /// For an admission, the next number that has never been given out.
+    /// For an admission, the next number that has never been given out. From version 4 on it may pass over
+    /// [numbers of a lost chain](EpochChain::next_member), which are then retired.
     pub member: ValidatorId,
     pub change: MembershipChange,
 }
@@ -124,7 +125,10 @@ impl MembershipMotion {
     /// Gives or takes the seat. The motion must have no [flaw](Self::flaw) in that epoch.
     pub fn apply_to(&self, epoch: &mut EpochConfig) {
         match self.application().map(MemberApplication::keys) {
-            Some([validator, operator]) => _ = epoch.admit(validator, operator),
+            Some([validator, operator]) => {
+                epoch.retire_numbers_below(self.member.0);
+                epoch.admit(validator, operator);
+            }
             None => epoch.retire(self.member),
         }
     }
@@ -161,9 +165,13 @@ impl Membership<'_> {
         };
         let has_its_name = |other| self.roster.name(self.founders, other) == Some(&application.member.name);
         Some(match () {
-            _ if member.index() != committee.numbers() => {
+            _ if member.index() < committee.numbers() => {
                 (Outcome::Lapsed, "the next member gets another number")
             }
+            _ if member.index() > committee.numbers() && self.epoch.version < FormatVersion::V4 => (
+                Outcome::Lapsed,
+                "only version 4 can pass over a number, such as one that a lost chain has given out. Activate it first",
+            ),
             _ if member.index() >= VALIDATORS_MAX => {
                 (Outcome::LedgerFull, "all the members' numbers have been given out")
             }

@@ -63,6 +63,14 @@ impl OrderProof {
         subject_of(&self.inclusion.entry)
     }
 
+    /// The order with its member, if it has a subject.
+    pub fn order(&self) -> Option<(ValidatorId, &MemberOrder)> {
+        match &self.inclusion.entry.submission.content.action {
+            Action::Member { member, order } => self.subject().map(|_| (*member, order)),
+            _ => None,
+        }
+    }
+
     /// That of the order's block. Only a false proof lacks it.
     pub fn header(&self) -> Option<&Header> {
         self.finality.header(self.inclusion.height)
@@ -96,6 +104,17 @@ impl OrderProof {
     /// That of its block's generation.
     pub fn place_on<'a>(&self, network: &NetworkId, handoffs: &'a Handoffs) -> GenerationPlace<'a> {
         handoffs.place_of(network, self.mark(network))
+    }
+
+    /// Whether a recovery of `chain` has given up its block.
+    pub fn is_given_up_on(&self, chain: &EpochChain) -> bool {
+        self.header().is_some_and(|header| match chain.place_of(chain.generation_of(header).mark()) {
+            GenerationPlace::Earlier { last } => {
+                header != last && !last.may_follow(header.height, header.hash())
+            }
+            GenerationPlace::Superseded => true,
+            GenerationPlace::Current | GenerationPlace::Unknown => false,
+        })
     }
 
     /// Whether a quorum of the keys that its epoch has on `chain` has sealed the order. Their thieves could do that too.

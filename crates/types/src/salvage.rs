@@ -65,10 +65,7 @@ impl Salvage {
 impl EpochConfig {
     /// Makes this the first epoch after a `loss`, whose block has this `height`.
     pub fn take_loss(&mut self, loss: &Loss, height: Height) {
-        while self.validators.len() < usize::from(loss.next_member).min(limits::VALIDATORS_MAX) {
-            let nobody = self.admit(Account::RETIRED.key, Account::RETIRED.key);
-            self.retire(nobody);
-        }
+        self.retire_numbers_below(loss.next_member);
         self.version = self.version.max(loss.version.unwrap_or(self.version));
         if self.version < FormatVersion::V4 {
             return;

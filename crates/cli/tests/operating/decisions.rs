@@ -46,7 +46,7 @@ fn after_two_new_operator_keys() -> Doomed {
     doomed
 }
 
-fn approved(doomed: &Doomed, file: &str) -> Approved<Decision> {
+pub fn approved(doomed: &Doomed, file: &str) -> Approved<Decision> {
     let file: Value = serde_json::from_str(&doomed.net.folder.read(file)).unwrap();
     let approval = |(member, its): (&String, &Value)| {
         (member.parse().unwrap(), serde_json::from_value(its.clone()).unwrap())
@@ -72,6 +72,22 @@ fn replaced_operator_keys_approve_a_loss_only_beside_enough_later_ones() {
     doomed.run("recover submit decision.json").done();
     doomed.run("account freeze 6 --member 2 --key 2.key").done();
     assert_eq!(doomed.run("balance 1").done()["balance"], 1001);
+}
+
+/// A known issue. Thieves of the replaced keys could give the same approvals.
+#[test]
+#[should_panic(expected = "a quorum of the kept block's keys is not enough")]
+fn known_bug_a_loss_that_undoes_many_operator_keys_needs_the_later_ones_too() {
+    let mut doomed = after_two_new_operator_keys();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    doomed.run("recover propose decision.json --accept-loss").done();
+    approve(&doomed.net.folder, "recover approve decision.json");
+    let submitted = doomed.run("recover submit decision.json");
+    if submitted.exit != 0 {
+        submitted.fails(1, "must also approve it with the key");
+        panic!("a quorum of the kept block's keys is not enough");
+    }
 }
 
 #[test]
@@ -337,29 +353,69 @@ fn a_second_loss_keeps_what_the_first_has_kept() {
     }
 }
 
-/// Validators of release 0.7.0 could not run on after an activation.
+fn active_version(folder: &Folder) -> FormatVersion {
+    folder.with_client(async |client, _| {
+        client.latest_header().await.unwrap();
+        client.epochs().current().version
+    })
+}
+
+/// The backups are of version 3. So many validators hold the proof of each freeze that it is believed on their word.
 #[test]
-fn a_loss_activates_version_4_only_if_the_members_ask_for_it() {
-    for (flag, version, payment) in
-        [("", FormatVersion::V3, "settled"), ("--activate", FormatVersion::V4, "frozen")]
-    {
-        let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
-        doomed.run("account freeze 0 --member 0").done();
-        await_orders(&doomed.net.folder, 0);
+fn a_loss_activates_no_version_and_brings_back_no_order_that_an_earlier_loss_has_undone() {
+    let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
+    let lose = |doomed: &mut Doomed, file: &str| {
+        doomed.await_height(&doomed.pay(2)["height"]);
         doomed.net.processes.kill_all();
         doomed.restore(&ALL);
         await_stall_from(&doomed.net.folder, &ALL, &json!(1));
-        let proposed = doomed.run(&format!("recover propose decision.json --accept-loss {flag}")).done();
-        approve(&doomed.net.folder, "recover approve decision.json");
-        doomed.run("recover submit decision.json").done();
-        let active = doomed.net.folder.with_client(async |client, _| {
-            client.latest_header().await.unwrap();
-            client.epochs().current().version
-        });
-        assert_eq!(active, version);
-        assert_eq!(proposed["activation_keeps_more"], flag.is_empty());
-        assert_eq!(doomed.run("transfer --from 0 --to 1 --amount 1").json["status"], payment);
-    }
+        doomed.run(&format!("recover propose {file} --accept-loss")).done();
+        approve(&doomed.net.folder, &format!("recover approve {file}"));
+        doomed.run(&format!("recover submit {file}")).done();
+        let frozen = [4, 8].map(|its| doomed.run(&format!("balance {its}")).done()["frozen"] == true);
+        (active_version(&doomed.net.folder), frozen)
+    };
+    doomed.run("account freeze 4 --member 0").done();
+    assert_eq!(lose(&mut doomed, "first.json"), (FormatVersion::V3, [false, false]));
+    doomed.run("account freeze 8 --member 0").done();
+    doomed.run("upgrade now --to 4 --timeout 120").done();
+    assert_eq!(lose(&mut doomed, "second.json"), (FormatVersion::V4, [false, true]));
+}
+
+/// Release 0.7.0 leaves the file `orders` as it is, which the test does by putting a copy back.
+#[test]
+fn a_loss_keeps_no_order_that_was_overtaken_while_the_validators_had_stepped_back() {
+    let mut doomed = Doomed::start();
+    let [stale, new] = ["stale", "new"]
+        .map(|its| doomed.run(&format!("keygen --out {its}.key")).done()["public_key"].take());
+    let rekey = |key: &Value| format!("account rekey 8 --public-key {}", key.as_str().unwrap());
+    let peer =
+        switchyard_client::Network::load(&doomed.net.folder.path("")).unwrap().validators[0].peer.clone();
+    let give = |doomed: &mut Doomed, orders: &[&str], amount, (from, to): (&str, &str)| {
+        orders.iter().for_each(|order| _ = doomed.run(&format!("{order} --member 0")).done());
+        doomed.await_height(&doomed.pay(amount)["height"]);
+        doomed.net.processes.kill_all();
+        for its in ALL {
+            let path = |name| doomed.net.folder.path(format!("validator-{its}/{name}"));
+            fs::copy(path(from), path(to)).unwrap();
+        }
+        doomed.net.start_all();
+    };
+    let [renamed, post] = [&peer.replace("127.0.0.1", "localhost"), &peer]
+        .map(|address| format!("member post --address {address}"));
+    give(
+        &mut doomed,
+        &["account freeze 4", "account freeze 12", &rekey(&stale), &post],
+        2,
+        ("orders", "copy"),
+    );
+    give(&mut doomed, &["account unfreeze 4", &rekey(&new), &renamed], 3, ("copy", "orders"));
+    doomed.await_height(&doomed.pay(4)["height"]);
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    let proposed = doomed.run("recover propose decision.json --accept-loss").done();
+    assert_eq!(proposed["undone"]["salvage"]["orders"], json!([[0, {"freeze": {"account": 12}}]]));
 }
 
 #[test]

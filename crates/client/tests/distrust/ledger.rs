@@ -135,15 +135,20 @@ impl Chain {
 
     /// A checkpoint in which `member` has retired. The validators know nothing of it.
     pub fn without(&self, member: ValidatorId) -> EpochChain {
+        EpochChain::from_checkpoint(&self.genesis, &[self.handoff(|next| next.retire(member))]).unwrap()
+    }
+
+    /// It ends the first epoch with block 1, and makes this `change`.
+    pub fn handoff(&self, change: impl FnOnce(&mut EpochConfig)) -> Handoff {
         let (first, mut next) = (
             self.blocks[0].1.header.clone(),
             EpochConfig { number: EpochNumber(2), ..self.epoch.config.clone() },
         );
-        next.retire(member);
+        change(&mut next);
         next.follow_by(&self.epoch.config, &first.parent, None);
         let header = Header { next_epoch: Some(next.into()), ..first };
         let certificate = self.seal(&header, Round(0), VALIDATORS).certificate;
-        EpochChain::from_checkpoint(&self.genesis, &[Handoff { header, certificate }]).unwrap()
+        Handoff { header, certificate }
     }
 
     fn seal(&self, header: &Header, round: Round, signers: usize) -> Finality {

@@ -96,6 +96,28 @@ async fn known_bug_a_running_client_believes_old_machines_until_its_next_look() 
     assert!(!is_misled(&net).await, "the last look still covers the answer");
 }
 
+/// A known issue, for the same reason. Only the distant validator knows of the change.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has missed [true, true]")]
+async fn known_bug_a_running_client_misses_a_retirement_or_a_new_key_until_its_next_look() {
+    tick_while_idle();
+    let changes: [fn(&mut EpochConfig); 2] = [
+        |next| next.retire(ValidatorId(0)),
+        |next| next.validators[0] = SecretKey::from_seed(&[9; 32]).public_key(),
+    ];
+    let mut missed = Vec::new();
+    for change in changes {
+        let net = three_blocks(&[MissedRecovery; 6]);
+        net.move_away(6, Duration::from_millis(500));
+        net.client.latest_header().await.unwrap();
+        let handoff = net.chain.lock().handoff(change);
+        net.chain.lock().recovery = Some(handoff);
+        let read = net.client.latest_account(AccountId(0), switchyard_client::Proofs::Skipped).await;
+        missed.push(read.is_ok() && net.client.epochs().handoffs().is_empty());
+    }
+    assert!(missed == [false; 2], "it has missed {missed:?}");
+}
+
 /// A known issue. The client hears just what it would if one validator were down, and nobody had recovered.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the old machines are believed")]

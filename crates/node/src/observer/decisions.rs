@@ -21,23 +21,29 @@ pub(super) async fn run(
     reached: &watch::Sender<Reached>,
     memory: &Memory,
 ) -> Infallible {
-    let mut misses = 0;
+    let (mut asked, mut recovery) = (0, None);
     loop {
         // Only its decision may prove that a recovery which this observer lacks has given up its chain.
         let (own, known) = (reached.borrow().epochs.clone(), observer.client.epochs());
-        let epochs = if own.has_missed_a_recovery_of(&known) { known } else { own };
-        let newest = epochs.handoffs().recoveries().next_back();
-        if let Some(recovery) = newest.filter(|_| memory.decision_for(epochs.handoffs()).is_none()) {
-            let sources = observer.sources();
-            let source = sources[misses % sources.len()];
-            match ask(observer, source, recovery.header.epoch).await {
-                Some(approved) if memory.note_decision_of(&epochs, &approved) => {}
-                _ => misses += 1,
-            }
-        } else {
-            misses = 0;
+        let is_lacked = own.has_missed_a_recovery_of(&known);
+        let epochs = if is_lacked { &known } else { &own };
+        if std::mem::replace(&mut recovery, epochs.newest_recovery()) != recovery {
+            asked = 0;
         }
-        sleep(LOOK_INTERVAL * if misses > observer.sources().len() { SLOWING } else { 1 }).await;
+        // A copy may lack the approvals by later keys, so every source is heard, and one that proves too little is left.
+        let suffices =
+            |copy: &Approved<Decision>| !is_lacked || own.precedence(&known, Some(copy)) != Precedence::Own;
+        let sources = observer.sources();
+        let is_done = asked >= sources.len()
+            && memory.decision_for(epochs.handoffs()).is_some_and(|its| suffices(&its));
+        if let Some(newest) = epochs.handoffs().recoveries().next_back().filter(|_| !is_done) {
+            let copy = ask(observer, sources[asked % sources.len()], newest.header.epoch).await;
+            if let Some(copy) = copy.filter(suffices) {
+                memory.note_decision_of(epochs, &copy);
+            }
+            asked += 1;
+        }
+        sleep(LOOK_INTERVAL * if asked > sources.len() && !is_done { SLOWING } else { 1 }).await;
     }
 }
 

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use switchyard_store::{Disk, Disks, Preamble, StoreError};
 use switchyard_types::*;
 
+use crate::Executor;
 use crate::orders::Orders;
 use crate::slots::unless_damaged;
 
@@ -144,6 +145,14 @@ impl Memory {
         }
     }
 
+    /// Forgets the orders that the state of a validator which is just starting has overtaken. Release 0.7.0 notes no orders,
+    /// and neither does the download of a snapshot, so a later order on the same subject may have gone unnoted.
+    pub fn forget_overtaken_orders(&self, executor: &Executor, epochs: &EpochChain) {
+        if let Ok(ledger) = executor.ledger.read().live() {
+            self.orders.lock().forget_overtaken(ledger, epochs);
+        }
+    }
+
     /// A page of encoded [`OrderEvidence`], after so many `skipped` items.
     pub fn orders(&self, skipped: usize) -> Vec<Vec<u8>> {
         let mut bytes = 0;
@@ -173,19 +182,22 @@ impl Memory {
         is_its
     }
 
-    /// Its approvals must have been checked.
+    /// Its approvals must have been checked. A further copy adds those that the first lacked.
     pub fn note_decision(&self, approved: Approved<Decision>) {
-        let Kept { stored: Stored { decisions, handoffs, .. }, is_unsaved, .. } = &mut *self.kept.lock();
+        let Kept { stored: Stored { decisions, handoffs, .. }, is_unsaved, epochs } = &mut *self.kept.lock();
         // Anybody can send unused decisions again, and those must not displace the one that was carried out.
         let carried_out = handoffs.recoveries().next_back().map(|its| its.certificate.statement.slot.round);
-        if let Err(place) =
-            decisions.binary_search_by_key(&approved.motion.round(), |kept| kept.motion.round())
-        {
-            decisions.insert(place, approved);
-            if decisions.len() > DECISIONS_MAX {
-                decisions.remove(usize::from(Some(decisions[0].motion.round()) == carried_out));
+        match decisions.binary_search_by_key(&approved.motion.round(), |kept| kept.motion.round()) {
+            Ok(place) => {
+                *is_unsaved |= join(&mut decisions[place], approved, epochs.iter().chain(&self.checkpoint))
             }
-            *is_unsaved = true;
+            Err(place) => {
+                decisions.insert(place, approved);
+                if decisions.len() > DECISIONS_MAX {
+                    decisions.remove(usize::from(Some(decisions[0].motion.round()) == carried_out));
+                }
+                *is_unsaved = true;
+            }
         }
     }
 
@@ -220,6 +232,34 @@ impl Memory {
         file.write(Preamble::BYTES as u64, &[&crc32fast::hash(stored).to_le_bytes()[..], stored].concat())?;
         self.disk.publish(&*file, &draft, name)
     }
+}
+
+/// Adds the approvals of `copy` to those `kept`, and says whether that has changed them. Nobody can check approvals by
+/// unknown keys, so false ones may fill a member's places. Then a copy that convinces a `known` chain takes their place.
+fn join<'a>(
+    kept: &mut Approved<Decision>,
+    copy: Approved<Decision>,
+    mut known: impl Iterator<Item = &'a EpochChain>,
+) -> bool {
+    if kept.motion != copy.motion {
+        return false;
+    }
+    let (before, mut lacks_room) = (kept.approvals.len(), false);
+    for approval in &copy.approvals {
+        if !kept.approvals.contains(approval) {
+            match kept.approvals.iter().filter(|(member, _)| *member == approval.0).count() {
+                KEYS_PER_MEMBER_MAX.. => lacks_room = true,
+                _ => kept.approvals.push(*approval),
+            }
+        }
+    }
+    let convinces =
+        |chain: &EpochChain, its: &Approved<Decision>| chain.has_honest_approver(&its.motion, &its.approvals);
+    if lacks_room && known.any(|chain| !convinces(chain, kept) && convinces(chain, &copy)) {
+        *kept = copy;
+        return true;
+    }
+    kept.approvals.len() > before
 }
 
 fn contents(bytes: &[u8], genesis: &Genesis, name: &str) -> Option<Vec<u8>> {
@@ -258,6 +298,39 @@ mod tests {
         disk.fail_reads_after(None);
         disk.break_inode(FILE);
         assert_eq!(open().unwrap().accounts(), 0);
+    }
+
+    /// The checkpoint has the later keys. The first copy holds so many approvals of each member by other keys.
+    #[test]
+    fn a_second_copy_of_a_decision_brings_the_approvals_that_the_first_lacked() {
+        let genesis_of = |seed| {
+            TestNetwork::new(seed, 1, 0).genesis(
+                Committee::new(4),
+                "pbft",
+                FaultModel::Byzantine,
+                Timestamp(0),
+            )
+        };
+        let (later, block) = (EpochChain::new(&genesis_of(1)), Digest::ZERO);
+        let base =
+            Frontier { round: Round(0), sequence: Sequence(0), proposal: block, height: Height(0), block };
+        let motion = Decision::on(later.current(), base);
+        let copy = |seeds: &[u64]| {
+            let approve = |seed, member| {
+                let key = TestNetwork::new(seed, 1, 0).key(TestKey::Operator(member));
+                (member, motion.approve(Generation::first(later.network()), &key))
+            };
+            let by_all = |&seed| (0..4).map(move |member| approve(seed, ValidatorId(member)));
+            Approved { motion: motion.clone(), approvals: seeds.iter().flat_map(by_all).collect() }
+        };
+        for first in [&[2][..], &[2, 3, 4, 5]] {
+            let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
+            let memory = Memory::open(&disks, &genesis_of(1)).unwrap().with_checkpoint(Some(later.clone()));
+            [first, &[2, 1], first].into_iter().for_each(|seeds| memory.note_decision(copy(seeds)));
+            let kept = memory.decision(motion.round()).unwrap();
+            assert!(later.has_honest_approver(&motion, &kept.approvals), "after {first:?}");
+            assert!(kept.approvals.starts_with(&copy(&[2]).approvals));
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use switchyard_ledger::Ledger;
 use switchyard_types::*;
 
 /// About so many orders on accounts fit a decision.
@@ -45,11 +46,55 @@ impl Orders {
         }
     }
 
+    /// Forgets the orders in the blocks of `ledger`, whose chain has these `epochs`, that are no longer in force there.
+    pub fn forget_overtaken(&mut self, ledger: &Ledger, epochs: &EpochChain) {
+        let is_executed = |proof: &OrderProof| {
+            proof.inclusion.height <= ledger.certified().height
+                && proof.place_on(epochs.network(), epochs.handoffs()) != GenerationPlace::Unknown
+                && !proof.is_given_up_on(epochs)
+        };
+        let overtaken =
+            self.proofs.iter().filter(|(_, its)| is_executed(its) && self.is_overtaken(its, ledger, epochs));
+        for subject in Vec::from_iter(overtaken.map(|(subject, _)| *subject)) {
+            self.proofs.remove(&subject);
+            self.is_unsaved = true;
+        }
+    }
+
+    fn is_overtaken(&self, proof: &OrderProof, ledger: &Ledger, epochs: &EpochChain) -> bool {
+        let rank = |its: &OrderProof| its.rank_on(epochs.network(), epochs.handoffs());
+        match proof.order() {
+            Some((_, &MemberOrder::FreezeAccount { account, frozen })) => {
+                ledger.account(account).is_some_and(|its| its.frozen != frozen)
+            }
+            Some((_, &MemberOrder::RekeyAccount { account, key })) => {
+                ledger.account(account).is_some_and(|its| its.key != key)
+            }
+            Some((member, MemberOrder::PostContact(posted))) => {
+                let Some(mut present) = ledger.roster().contacts.get(&member).cloned() else { return false };
+                let mut kept = present.clone();
+                kept.update(Contact::clone(posted));
+                // The parts that later posts give do not count.
+                for later in self.proofs.values() {
+                    if let Some((poster, MemberOrder::PostContact(parts))) = later.order()
+                        && poster == member
+                        && rank(later) > rank(proof)
+                    {
+                        kept.update(Contact::clone(parts));
+                        present.update(Contact::clone(parts));
+                    }
+                }
+                kept != present
+            }
+            _ => false,
+        }
+    }
+
     /// The member with the most orders loses its oldest, so none can crowd out another's share.
     fn make_room(&mut self) {
         let mut by_member = BTreeMap::<_, Vec<_>>::new();
         for (subject, proof) in self.proofs.range(OrderSubject::Freeze(AccountId(0))..) {
-            if let Action::Member { member, .. } = proof.inclusion.entry.submission.content.action {
+            if let Some((member, _)) = proof.order() {
                 by_member.entry(member).or_default().push((proof.rank(), *subject));
             }
         }

@@ -44,12 +44,16 @@ fn orders_rank_by_their_generations_whatever_the_clocks_said() {
     assert!(rank_in_turn(&[&founded, &first, &back], &after_loss(&back, &back)));
 }
 
-/// A known issue. A loss lists the generations that it supersedes by their marks, and not by their age.
+/// So it does not matter that block time ranks the orders of generations which one loss has superseded.
 #[test]
-#[should_panic(expected = "the older order ranks higher")]
-fn known_bug_block_time_ranks_the_orders_of_generations_that_one_loss_has_superseded() {
+fn a_loss_gives_up_the_orders_after_its_base_and_those_of_the_generations_that_it_supersedes() {
     let founded = History::new(4, Byzantine).paid(1);
     let first = after_loss(&founded, &founded);
     let second = after_loss(&first, &first);
-    assert!(rank_in_turn(&[&first, &second], &after_loss(&founded, &second)), "the older order ranks higher");
+    let last = after_loss(&founded.paid(7).paid(1), &second);
+    let histories = [&History::new(4, Byzantine), &founded.paid(7), &last.paid(1), &first, &second];
+    assert_eq!(
+        histories.map(|its| order_after(its, 0).is_given_up_on(&last.epochs)),
+        [false, true, false, true, true]
+    );
 }

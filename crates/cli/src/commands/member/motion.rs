@@ -86,7 +86,7 @@ impl Leaving {
 }
 
 pub fn next_member(client: &Client) -> ValidatorId {
-    ValidatorId(client.committee().numbers() as u16)
+    client.epochs().next_member()
 }
 
 pub fn admission(client: &Client, newest: &Header, application: MemberApplication) -> MembershipMotion {
@@ -149,6 +149,9 @@ async fn require_open(client: &Client, motion: &MembershipMotion, newest: &Heade
     };
     if let Some((outcome, reason)) = motion.flaw(&present) {
         return Err(Failure::refused(outcome.name(), reason));
+    }
+    if motion.application().is_some() && motion.member != epochs.next_member() {
+        return Err(Failure::refused(Outcome::Lapsed.name(), "the next member gets another number"));
     }
     if motion.change == (MembershipChange::Retire { successor: None }) {
         for Currency { code, issuer, .. } in client.currencies().await? {

@@ -66,10 +66,6 @@ enum Step {
         /// validators remember those. All below it are used up for good
         #[arg(long, value_name = "N", requires = "accept_loss", value_parser = clap::value_parser!(u32).range(..i64::from(ACCOUNTS_MAX)))]
         next_account: Option<u32>,
-        /// On an earlier version, also activate version 4, so that the loss keeps new keys, freezes, retirements and posts.
-        /// Validators of release 0.7.0 then stop, and none can go back to it
-        #[arg(long, requires = "accept_loss")]
-        activate: bool,
         #[command(flatten)]
         retiring: Retiring,
         #[command(flatten)]
@@ -285,7 +281,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, next_account, activate, retiring, asking } => {
+        Step::Propose { file, accept_loss, next_account, retiring, asking } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client, &LostChains::default()).await?;
             if accept_loss
@@ -294,10 +290,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             {
                 findings = asking.findings(&client, &LostChains::default()).await?;
             }
-            let mut decision = findings.draft(accept_loss, next_account.unwrap_or_default());
-            if activate {
-                decision.undone = findings.activating(decision.undone, decision.base);
-            }
+            let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
             asking.outside.require_kept((&client, asking.net.timeout), &findings.epochs, &decision).await?;
             findings.require_risk_taken(&decision)?;

@@ -22,7 +22,8 @@ pub enum Step {
 }
 
 /// The orders and the losses that the `known` chain proves, oldest first. An order whose sealers have since replaced their
-/// keys, or whose chain is forgotten, counts on the word of more `members` than can lie.
+/// keys, or whose chain is forgotten, counts on the word of more `members` than can lie. One whose block that chain has given
+/// up is in force only if that loss has kept it, so the loss alone speaks for it.
 pub async fn gather(
     asker: Asker<'_>,
     (members, asked): (Committee, &[ValidatorId]),
@@ -39,7 +40,8 @@ pub async fn gather(
                     continue;
                 }
             };
-            let Some(block) = proof.header().map(Header::hash) else { continue };
+            let header = proof.header().filter(|_| !proof.is_given_up_on(known));
+            let Some(block) = header.map(Header::hash) else { continue };
             let (holders, copies) = shown.entry((proof.rank(), block, encode(&proof.inclusion))).or_default();
             if members.has(*validator) {
                 holders.insert(*validator);

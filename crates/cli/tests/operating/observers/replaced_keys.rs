@@ -1,9 +1,14 @@
 //! Archives of chains whose validator keys were replaced.
 
+use std::time::{Duration, Instant};
+
+use switchyard_types::*;
+
 use super::archive::await_archived;
 use super::fixture::*;
 use crate::decisions::{rekey, replace_keys_of_both_kinds, swap_keys, undo_keys_of_both_kinds};
 use crate::given_up::{ALL, Doomed};
+use crate::recovery::{approve, await_stall_from};
 
 const RECEIPT: &str = "receipt --from 0 --archive vault --name";
 
@@ -31,6 +36,52 @@ fn an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_keys_of_both
     undo_keys_of_both_kinds(&mut doomed, &ALL);
     archiver.await_exit().fails(2, "a recovery has given up");
     assert!(doomed.run(&format!("{RECEIPT} n2")).exit >= 3);
+}
+
+/// The observer asks its first source first, and that one spoils the approval by the later key.
+#[test]
+fn one_sources_poor_copy_of_a_decision_does_not_keep_an_observer_from_halting() {
+    let mut doomed = Doomed::start();
+    let mut observer = Observer::ready(&doomed.net.folder, "--dir observer");
+    replace_keys_of_both_kinds(&mut doomed);
+    let height = crate::fixture::number(&doomed.pay(2)["height"]);
+    observer.await_metric("observer_height", |reached| reached >= height as f64);
+    observer.kill();
+    undo_keys_of_both_kinds(&mut doomed, &ALL);
+    let (folder, decision) =
+        (&doomed.net.folder, crate::decisions::approved(&doomed, "decision.json").motion);
+    let network = switchyard_client::Network::load(&folder.path("")).unwrap();
+    let later = switchyard_client::key_file::read(&folder.path("op2.key")).unwrap();
+    let approval = decision.approve(Generation::first(&network.genesis.id()), &later);
+    let liar = meddler(api_of(folder, 0), forging(approval.0.to_vec()));
+    observer.restart_with(folder, &format!(" --source {liar} --source {}", api_of(folder, 1)));
+    observer.await_exit().fails(2, "a recovery has given up");
+}
+
+/// A known issue. Only replaced keys seal and approve the loss, as their thieves could. Validator 3 was away.
+#[test]
+#[should_panic(expected = "[false, false, false] have noticed")]
+fn known_bug_nobody_notices_a_loss_whose_drafter_knew_nothing_of_the_later_keys() {
+    let (mut doomed, restored) = (Doomed::start(), &ALL[..3]);
+    let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
+    replace_keys_of_both_kinds(&mut doomed);
+    await_archived(&mut archiver, &doomed.pay(2));
+    doomed.net.processes.kill_all();
+    for &its in restored {
+        swap_keys(&doomed, its);
+        std::fs::remove_file(doomed.net.folder.path(format!("validator-{its}/epochs"))).unwrap();
+    }
+    doomed.restore(restored);
+    await_stall_from(&doomed.net.folder, restored, &1.into());
+    doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
+    approve(&doomed.net.folder, "recover approve decision.json");
+    doomed.run("recover submit decision.json").done();
+    doomed.net.processes.start(ValidatorId(3)).unwrap();
+    let (deadline, given_up) =
+        (Instant::now() + Duration::from_secs(4), doomed.net.folder.path("validator-3/data/given-up"));
+    await_that("both halt", || archiver.has_ended() && given_up.exists() || Instant::now() > deadline);
+    let noticed = [archiver.has_ended(), given_up.exists(), doomed.run(&format!("{RECEIPT} n2")).exit != 0];
+    assert!(noticed == [true; 3], "of the archiver, the validator and the reader, {noticed:?} have noticed");
 }
 
 #[test]

@@ -179,7 +179,12 @@ impl Chain {
             let height = self.tip.height;
             let is_kept = matches!(rival.statement.claim, Claim::Block { height: its, .. } if its > height);
             let has_passed = rival.statement.slot.sequence <= self.tree.anchor.sequence;
-            return if is_kept && has_passed { Halt::Overshot { height } } else { Halt::Stranded { height } };
+            // A recovery beyond the anchor may have built on a sealed block in place of an empty proposal. If it has given up
+            // the newest block too, that shows once the empty proposals are taken back.
+            let newest =
+                if self.tip.epoch == self.position().epoch { self.tip.sequence } else { Sequence(0) };
+            let may_go_on = is_kept && (has_passed || self.tree.anchor.sequence > newest);
+            return if may_go_on { Halt::Overshot { height } } else { Halt::Stranded { height } };
         }
         let certificates = self.certificates.newest_committed().into_iter().chain([rival]).cloned().collect();
         Halt::Fork { epoch: self.position().epoch, certificates }

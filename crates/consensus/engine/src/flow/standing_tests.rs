@@ -95,6 +95,7 @@ fn hear_attestation(core: &mut Core, peer: ValidatorId, attests: bool) {
 fn survivor() -> Core {
     let mut core = laggard(Height(1));
     (core.now, core.chain.tip.height) = (LATER, Height(1));
+    (core.chain.tip.epoch, core.chain.tip.sequence) = (core.chain.position().epoch, Sequence(1));
     (core.chain.tree.anchor.id, core.chain.tree.anchor.sequence) = (Digest([100; 32]), Sequence(1));
     core
 }
@@ -328,13 +329,10 @@ fn a_certified_rival_of_the_newest_block_is_a_fork_unless_a_decision_certifies_i
     }
 }
 
-/// A known issue. The recovery keeps block 1, and a sealed block 2 in place of this validator's empty proposal. Its
-/// certificate shows only a height, and would look the same if block 1 were given up too.
+/// The recovery keeps block 1, and a sealed block 2 in place of this validator's empty proposal.
 #[test]
-#[should_panic(expected = "it halts for good")]
-fn known_bug_a_recovery_beyond_an_empty_proposal_strands_a_validator_whose_blocks_stand() {
+fn a_recovery_beyond_an_empty_proposal_has_that_taken_back() {
     let mut core = survivor();
-    (core.chain.tip.epoch, core.chain.tip.sequence) = (core.chain.position().epoch, Sequence(1));
     core.chain.tree.anchor.sequence = Sequence(2);
     let round = decision(&survivor(), &[], true).round();
     let rival = certify(&core, (round, 3), Digest([1; 32]), 1).certificate;
@@ -409,6 +407,21 @@ fn new_machine() -> Core {
     core.follow("its disk is empty".into());
     PEERS.into_iter().for_each(|peer| hear_attestation(&mut core, peer, true));
     core
+}
+
+/// A known issue. All three peers have spoken, but they may be thieves of the founding keys.
+#[test]
+#[should_panic(expected = "it waits although it has heard every peer")]
+fn known_bug_a_new_machine_waits_before_it_catches_up() {
+    let is_guided_after = |millis| {
+        let mut core = laggard(Height(1));
+        core.now = core.now + ms(millis);
+        core.follow("its disk is empty".into());
+        PEERS.into_iter().for_each(|peer| hear_attestation(&mut core, peer, true));
+        core.is_guided_by(PEERS[0])
+    };
+    assert!(is_guided_after(3000));
+    assert!(is_guided_after(2000), "it waits although it has heard every peer");
 }
 
 fn show(core: &mut Core, handoff: &Handoff) {

@@ -95,7 +95,7 @@ fn a_motion_that_cannot_hold_is_refused() {
     assert_eq!(submit(&mut chain, claiming(key(9))), NotApproved);
     assert_eq!(submit(&mut chain, claiming(founder.validator_key)), WeakKey);
     assert_eq!(submit(&mut chain, |chain| admit(chain, 4, &founder.name)), Lapsed);
-    assert_eq!(submit(&mut chain, |chain| admit(chain, 5, "elm")), Lapsed);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 3, "elm")), Lapsed);
     for (member, successor) in
         [(4, None), (4, Some(0)), (1, Some(1)), (1, Some(4)), (u16::MAX, Some(u16::MAX))]
     {
@@ -210,6 +210,16 @@ fn a_loss_retires_the_numbers_that_lost_blocks_gave_out() {
 }
 
 #[test]
+fn from_version_4_on_an_admission_retires_the_numbers_that_it_passes_over() {
+    let mut old = Chain::of(Genesis { version: 3, ..genesis(4) });
+    assert_eq!(submit(&mut old, |chain| admit(chain, 5, "elm")), Lapsed);
+    let mut chain = Chain::new(4);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, u16::MAX, "elm")), LedgerFull);
+    assert_eq!(members(&carry(&mut chain, |chain| admit(chain, 6, "elm"))), [0, 1, 2, 3, 6]);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 5, "oak")), Lapsed);
+}
+
+#[test]
 fn shares_follow_the_members_of_the_epoch() {
     let mut chain = Chain::new(4);
     chain.ledger = chain
@@ -285,6 +295,15 @@ fn a_change_of_members_waits_for_the_new_validator_key_of_any_member_but_the_lea
     chain.settle(&[rekey]);
     assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), TooSoon);
     assert_eq!(submit(&mut chain, |chain| retire(chain, 1, None)), Settled);
+}
+
+/// A known issue. Taking both would leave too few voters, and the ledger keeps no queue of orders.
+#[test]
+#[should_panic(expected = "it must be given again")]
+fn known_bug_a_new_validator_key_is_refused_while_a_change_of_members_waits() {
+    let mut chain = Chain::new(4);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), Settled);
+    assert_ne!(chain.obey(1, rekey_validator(key(9)).twin().unwrap()), TooSoon, "it must be given again");
 }
 
 #[test]

@@ -143,6 +143,23 @@ fn known_bug_cut_off_leavers_of_a_pilot_continue_its_chain_with_a_later_liar() {
     });
 }
 
+/// A known issue. Six of seven are an exit quorum, but the seventh may still believe a majority of the five founders.
+#[test]
+#[should_panic(expected = "one validator that is down blocks the switch")]
+fn known_bug_a_pilot_does_not_end_without_a_member_that_has_missed_its_changes() {
+    run(Setup { newcomers: 2, ..Setup::new("raft", 7) }, |cluster| {
+        cluster.kill(4);
+        [Admit(5), Admit(6)].into_iter().for_each(|change| make(cluster, change));
+        let rest = cluster.others(&[4]);
+        cluster.expect_voting(&rest, SOON);
+        all_settle(cluster, &rest);
+        let order = cluster.switch_order("pbft", 4);
+        cluster.insist(&order);
+        let has_ended = cluster.run_until(SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+        assert!(has_ended, "one validator that is down blocks the switch");
+    });
+}
+
 #[test]
 fn a_pilot_ends_without_a_member_that_saw_its_changes_before_it_went_down() {
     run(Setup { newcomers: 2, ..Setup::new("raft", 7) }, |cluster| {

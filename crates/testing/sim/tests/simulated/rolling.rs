@@ -113,6 +113,30 @@ fn known_bug_a_validator_that_stops_just_after_its_announcement_counts_towards_a
     });
 }
 
+/// A known issue. Member 3 has its validator's key say that it is ready, and runs nothing.
+#[test]
+#[should_panic(expected = "an early activation has stalled the chain")]
+fn known_bug_a_liar_that_says_it_is_ready_counts_towards_an_activation() {
+    run(Setup::new("pbft", 4), |cluster| {
+        upgrade(cluster, &[1, 2]);
+        expect_ready(cluster, &[1, 2]);
+        cluster.kill(3);
+        carry(cluster, Threshold::Quorum);
+        let (key, payment) = (cluster.machines[3].key.clone(), cluster.payment(1));
+        // A roll call may forget the first.
+        for _ in 0..2 {
+            let lie = cluster.sign(&key, Action::Upgrade { validator: id(3), version: NEW.version });
+            cluster.submit(1, &lie);
+            cluster.run_for(SOON);
+        }
+        cluster.insist(&payment);
+        if !cluster.run_until(SOON * 4, |cluster| cluster.is_final(&payment)) {
+            expect_left_behind(cluster, 0);
+            panic!("an early activation has stalled the chain\n{cluster}");
+        }
+    });
+}
+
 #[test]
 fn an_old_release_stops_whether_it_catches_up_by_blocks_or_by_a_snapshot_or_finds_newer_data() {
     for protocol in switchyard_modules::all() {

@@ -22,11 +22,10 @@ use crate::report::Report;
 impl Findings {
     pub fn report(&self, decision: &Decision) -> Report {
         let (base, doubt) = (decision.base, self.doubt_of_numbers(decision));
-        let could_keep_more = decision.accepts_loss && self.is_held_back_by_version(decision);
         let json = json!({
             "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(), "given_up": self.strays,
             "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
-            "may_reuse_accounts": doubt.is_some(), "activation_keeps_more": could_keep_more,
+            "may_reuse_accounts": doubt.is_some(),
         });
         let next = decision.undone.next_account;
         let check = |doubt| {
@@ -54,10 +53,6 @@ impl Findings {
                  must start with those keys, and the members must decide once more",
                 list(rekeyed)
             );
-        }
-        if could_keep_more {
-            text += "\nversion     only version 4 keeps later keys, freezes, retirements, posts and members' numbers. A decision \
-                     that is proposed with --activate does so, but no validator can run release 0.7.0 after it";
         }
         Report::new(text, json)
     }

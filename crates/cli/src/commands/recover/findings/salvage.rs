@@ -18,24 +18,11 @@ impl Findings {
         self
     }
 
-    /// Only version 4 keeps anything. Its activation is the members' choice, since it shuts release 0.7.0 out for good.
+    /// Only version 4 keeps anything, and a loss never activates it. A motion must have, on the kept chain or a lost one.
     pub(super) fn with_salvage(&self, undone: Undone, base: Frontier) -> Undone {
-        let is_active =
-            self.signers.version.max(undone.version.unwrap_or(FormatVersion::V1)) >= FormatVersion::V4;
-        if is_active && !self.salvage(base).is_empty() { self.activating(undone, base) } else { undone }
-    }
-
-    /// The same loss in version 4 or a later one, with all that it can keep.
-    pub fn activating(&self, undone: Undone, base: Frontier) -> Undone {
-        let version = undone.version.max(Some(self.signers.version.max(FormatVersion::V4)));
-        Undone { version, salvage: self.salvage(base), ..undone }
-    }
-
-    /// Whether `decision` would give less back in version 4. The old ledger retires no member's number without it.
-    pub(super) fn is_held_back_by_version(&self, Decision { undone, base, .. }: &Decision) -> bool {
-        let reuses_numbers = self.signers.version < FormatVersion::V3
-            && usize::from(undone.next_member) > self.signers.committee().numbers();
-        undone.signed_salvage().is_none() && (reuses_numbers || !self.salvage(*base).is_empty())
+        let (version, salvage) = (undone.version.max(Some(self.signers.version)), self.salvage(base));
+        let keeps = version >= Some(FormatVersion::V4) && !salvage.is_empty();
+        if keeps { Undone { version, salvage, ..undone } } else { undone }
     }
 
     fn salvage(&self, base: Frontier) -> Salvage {
@@ -161,7 +148,7 @@ impl Findings {
 
     fn successor_of(&self, leaver: ValidatorId) -> Option<ValidatorId> {
         self.later_steps().rev().find_map(|step| match step {
-            Step::Order(proof) => match order_in(proof)?.1 {
+            Step::Order(proof) => match proof.order()?.1 {
                 MemberOrder::ChangeMembers(its) => match its.motion.change {
                     MembershipChange::Retire { successor } if its.motion.member == leaver => Some(successor),
                     _ => None,
@@ -210,7 +197,7 @@ impl Findings {
                 Step::Loss(_, kept) => kept.orders.clone(),
                 Step::Doubted(_) if !with_doubted => continue,
                 Step::Order(proof) | Step::Doubted(proof) => {
-                    let Some((member, order)) = order_in(proof) else { continue };
+                    let Some((member, order)) = proof.order() else { continue };
                     let order = match *order {
                         MemberOrder::PostContact(ref its) => StandingOrder::Post(Contact::clone(its)),
                         MemberOrder::RekeyAccount { account, key } => StandingOrder::Rekey { account, key },
@@ -218,7 +205,10 @@ impl Findings {
                             StandingOrder::Freeze { account }
                         }
                         // An unfreeze is never kept, since it may rest on a new key that is not.
-                        MemberOrder::FreezeAccount { account, frozen: false } => {
+                        // One that replaced keys may have forged lifts nothing.
+                        MemberOrder::FreezeAccount { account, frozen: false }
+                            if matches!(step, Step::Order(_)) =>
+                        {
                             orders.remove(&OrderSubject::Freeze(account));
                             continue;
                         }
@@ -241,13 +231,5 @@ impl Findings {
         }
         let posts = records.into_iter().map(|(member, record)| (member, StandingOrder::Post(record)));
         posts.chain(orders.into_values()).collect()
-    }
-}
-
-/// None unless the order has settled, and is of a kind that a loss keeps.
-fn order_in(proof: &OrderProof) -> Option<(ValidatorId, &MemberOrder)> {
-    match &proof.inclusion.entry.submission.content.action {
-        Action::Member { member, order } => proof.subject().map(|_| (*member, order)),
-        _ => None,
     }
 }

@@ -182,10 +182,7 @@ impl Findings {
     }
 
     fn bears_out(&self, Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision) -> bool {
-        let mut known = self.undone(*base);
-        if undone.signed_salvage().is_some() {
-            known = self.activating(known, *base);
-        }
+        let known = self.undone(*base);
         let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
         validators[..] == self.signers.keys[..]
             && self.epochs.handoffs().generations_passed().eq(follows.iter().copied())

@@ -266,27 +266,36 @@ fn one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_
     assert_eq!([false, true].map(is_sound), [true, false]);
 }
 
+/// The next member's number in a draft, if so many `sealers` show a half-sealed loss that makes it 5.
+fn next_member_with(sealers: usize) -> u16 {
+    let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
+    let loss = Loss {
+        salvage: Salvage::default(),
+        decision: Digest::ZERO,
+        next_account: 0,
+        next_member: 5,
+        supersedes: Vec::new(),
+        version: None,
+    };
+    let mut next = findings.epochs.current().config.clone();
+    next.follow_by(&next.clone(), &Digest::ZERO, Some(Recovery { loss: Some(loss) }));
+    let sealed = Header { next_epoch: Some(next.into()), ..findings.certified.clone() };
+    for view in findings.views.iter_mut().take(sealers) {
+        view.engine.sealed_headers = Some(vec![hex::encode(encode(&sealed))]);
+    }
+    findings.draft(true, 0).undone.next_member
+}
+
 #[test]
 fn a_draft_covers_a_half_sealed_loss_unless_liars_alone_may_have_sealed_it() {
-    let next_member_with = |sealers| {
-        let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
-        let loss = Loss {
-            salvage: Salvage::default(),
-            decision: Digest::ZERO,
-            next_account: 0,
-            next_member: 5,
-            supersedes: Vec::new(),
-            version: None,
-        };
-        let mut next = findings.epochs.current().config.clone();
-        next.follow_by(&next.clone(), &Digest::ZERO, Some(Recovery { loss: Some(loss) }));
-        let sealed = Header { next_epoch: Some(next.into()), ..findings.certified.clone() };
-        for view in findings.views.iter_mut().take(sealers) {
-            view.engine.sealed_headers = Some(vec![hex::encode(encode(&sealed))]);
-        }
-        findings.draft(true, 0).undone.next_member
-    };
     assert_eq!([1, 2].map(next_member_with), [4, 5]);
+}
+
+/// A known issue. The one sealer is honest, but a liar could say the same of a loss that nobody has approved.
+#[test]
+#[should_panic(expected = "validators refuse the draft")]
+fn known_bug_another_drafter_does_not_cover_a_loss_that_very_few_have_sealed() {
+    assert_eq!(next_member_with(1), 5, "validators refuse the draft");
 }
 
 /// Validator 2 names block 11, and shows no headers for it.
@@ -388,6 +397,34 @@ fn replaced_keys_neither_lift_a_freeze_nor_give_an_account_a_key() {
     findings.orders.insert(0, freeze);
     let freezes = [frozen, rekeyed].map(|account| (member, StandingOrder::Freeze { account }));
     assert_eq!(findings.draft(true, 0).undone.salvage.orders, freezes);
+}
+
+#[test]
+fn replaced_keys_do_not_lift_a_freeze_that_only_they_prove() {
+    let account = AccountId(0);
+    let findings =
+        with_doubted([true, false].map(|frozen| MemberOrder::FreezeAccount { account, frozen }).into());
+    assert_eq!(
+        findings.draft(true, 0).undone.salvage.orders,
+        [(ValidatorId(0), StandingOrder::Freeze { account })]
+    );
+}
+
+/// Members who sign a decision by hand could otherwise activate a version that no motion has.
+#[test]
+fn a_decision_that_names_a_version_which_was_never_active_is_not_borne_out() {
+    let mut views = Vec::from_iter((0..4).map(|its| view(its, 9, 0, 9)));
+    views.iter_mut().for_each(|view| view.engine.phase = Phase::Following { reason: String::new() });
+    let mut findings = findings(4, FaultModel::Byzantine, views);
+    findings.views.iter_mut().for_each(|view| view.engine.frontier.block = findings.certified.hash());
+    findings.signers.version = FormatVersion::V3;
+    let freeze = MemberOrder::FreezeAccount { account: AccountId(0), frozen: true };
+    findings.orders.push(proof_of(&findings, ValidatorId(0), freeze));
+    let mut decision = findings.draft(true, 0);
+    assert!(decision.undone.version.is_none() && findings.require_sound(&decision).is_ok());
+    let orders = findings.lost_orders();
+    (decision.undone.version, decision.undone.salvage.orders) = (Some(FormatVersion::V4), orders);
+    assert!(findings.require_sound(&decision).is_err());
 }
 
 /// A known issue. A liar with stolen keys could show the same proof for a record of its own making.
