@@ -20,3 +20,8 @@ with everything that the request names.
 ## What it costs, and what is left
 
 An answer whose `InstgAgt` or `InstdAgt` is not the hold's bank no longer accepts it.
+
+## A namesake in another currency
+
+A model that tried this fix on real processes found a gap. An answer by `TxId` was compared only with holds between the same two accounts. So it accepted a payment in euros, although it meant one in dollars with that `TxId` and a UETR.
+The comparison now covers all accounts that the two banks have or have had. `an_answer_by_transaction_id_accepts_nothing_if_a_payment_in_another_currency_fits_too` fails with the program from before.

@@ -31,7 +31,7 @@ impl Adapter {
         );
         let (booked, unit) = self.answered_hold(caller, mention).await?;
         if mention.ids.uetr.is_none() {
-            self.require_no_namesake(mention, &booked, unit).await?;
+            self.require_no_namesake(caller, mention, &booked).await?;
         }
         let known = KnownHold::placed_by(&booked).expect("only holds are candidates");
         let (state, is_new) = self.answer(caller, &known, answer).await?;
@@ -104,15 +104,21 @@ impl Adapter {
         })
     }
 
-    /// An answer by `TxId` may mean a payment that has a UETR too, and that therefore has another tag.
-    async fn require_no_namesake(&self, mention: &Mention, booked: &Booked, unit: Unit) -> Result<()> {
-        for other in self.iso.inbox.holds_with(booked.line.transfer.from, &mention.ids.transaction)? {
+    /// An answer by `TxId` may mean a payment that has a UETR too, and that therefore has another tag. That may be between any
+    /// other accounts of the same banks.
+    async fn require_no_namesake(&self, caller: &Caller, mention: &Mention, booked: &Booked) -> Result<()> {
+        let (directory, transfer, mut others) = (&self.iso.directory, &booked.line.transfer, Vec::new());
+        for payer in directory.accounts_beside(transfer.from) {
+            others.extend(self.iso.inbox.holds_with(payer, &mention.ids.transaction)?);
+        }
+        for other in others {
             let evidence = self.evidence(other.booked).await?;
-            let line = &evidence.booked.line;
-            let fits = super::agreement::may_be(mention.ids.reference(), &line.transfer.reference)
-                && line.transfer.to == booked.line.transfer.to
-                && mention.fits_money(line.transfer.amount, unit)
-                && mention.fits_message(&self.iso.directory, &evidence);
+            let its = &evidence.booked.line.transfer;
+            let fits = super::agreement::may_be(mention.ids.reference(), &its.reference)
+                && caller.lists(its.to)
+                && directory.accounts_beside(transfer.to).contains(&its.to)
+                && mention.fits_money(its.amount, self.unit_of(its).await?)
+                && mention.fits_message(directory, &evidence);
             require!(
                 !fits,
                 Incomplete,

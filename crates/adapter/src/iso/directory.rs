@@ -129,6 +129,15 @@ impl Directory {
         self.bank(name).is_ok_and(|bank| bank.has(account)) || self.former_accounts.iter().any(fits)
     }
 
+    /// It and all other accounts that its present and former banks have or have had.
+    pub fn accounts_beside(&self, account: AccountId) -> BTreeSet<AccountId> {
+        let has_had = |bic: &str, account| self.gave(bic, account, Timestamp(0));
+        let bics =
+            BTreeSet::from_iter(self.banks().map(|bank| &bank.bic).filter(|bic| has_had(bic, account)));
+        let all = self.couriers.keys().copied();
+        all.filter(|other| bics.iter().any(|bic| has_had(bic, *other))).chain([account]).collect()
+    }
+
     /// The BIC of the entry for `name`, and then all the others that it may have had by this adapter's own directories.
     pub fn known_bics(&self, name: &str) -> Vec<String> {
         let mut others = self.bics_by_clearing_id.get(name).cloned().unwrap_or_default();

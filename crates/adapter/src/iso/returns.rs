@@ -70,7 +70,9 @@ impl Adapter {
                 }
                 let evidence = self.evidence(booked).await?;
                 let ([from, to], message) = (evidence.parties(directory), evidence.message.as_ref());
-                if !self.is_members(to.account).await? {
+                if !self.is_members(to.account).await?
+                    || self.unit_of(&evidence.booked.line.transfer).await?.code() != instruction.currency
+                {
                     continue;
                 }
                 if are_banks([from, to])

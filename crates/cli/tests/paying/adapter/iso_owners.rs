@@ -277,3 +277,29 @@ fn an_old_statement_gives_no_uetr_that_an_instant_payment_never_had() {
         }
     }
 }
+
+#[test]
+fn a_return_has_the_currency_of_its_original() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    for ids in [uetr(1), element("TxId", "1")] {
+        pay_and_deliver(&a, &pacs_009(A, B, &ids).replace("EUR", "USD"));
+        let back = |id| pacs_004(B, A, &(element("RtrId", id) + &original(&ids))).replace("1.00", "5.00");
+        expect(&send(&b, &back("R-1")), &rejected("NOOR"));
+        expect(&send(&b, &back("R-2").replace("EUR", "USD")), PAID);
+    }
+    assert_eq!([0, 4].map(|account| balance(&net.folder, account)), [OPENING; 2]);
+}
+
+#[test]
+fn an_answer_by_transaction_id_accepts_nothing_if_a_payment_in_another_currency_fits_too() {
+    let (net, banks, id) = (start_net(), Banks::new(), element("TxId", "1"));
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let in_euros = hold(&a, &b, pacs_008(A, B, &id));
+    hold(&a, &b, pacs_008(A, B, &(id.clone() + &uetr(1))).replace("EUR", "USD"));
+    let accept = |more: &str| send(&b, &pacs_002("ACCP", &[&original(&id), &agents(B, A), more]));
+    expect(&accept(""), "<Cd>CH21<");
+    assert_eq!(balance(&net.folder, 1), OPENING);
+    expect(&accept(&element("OrgnlTxRef", "<IntrBkSttlmAmt Ccy='EUR'>5.00</IntrBkSttlmAmt>")), PAID);
+    expect(&in_euros.join().unwrap(), PAID);
+}
