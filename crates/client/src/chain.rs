@@ -394,6 +394,12 @@ impl Chain {
             return Err(Setback::lie("one of its handoffs is not the one that the checkpoint pins"));
         }
         let is_open = self.epochs.read().precedence(&theirs, decision.as_ref()) == Precedence::Open;
+        if is_open && theirs.has_missed_a_recovery_of(&self.root) {
+            // Old machines that run on are a live quorum too, so none overrules the operator's choice.
+            let advice = "its recovery knows nothing of the one in this client's checkpoint. If the members have made it later, \
+                          put their newest checkpoint in place of that one";
+            return Err(Setback::refused(Cause::Behind, advice));
+        }
         if is_open {
             // Neither recovery knows of the other, so only a live quorum can choose.
             let (nonce, proof, _) = fetch_proof(source).await?;

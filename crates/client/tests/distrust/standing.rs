@@ -145,6 +145,22 @@ async fn a_live_quorum_chooses_between_two_unrelated_recoveries() {
     assert_ne!(first, second);
 }
 
+#[tokio::test]
+async fn no_live_quorum_overrules_the_recovery_that_a_checkpoint_holds() {
+    let net = three_blocks(&[]);
+    net.chain.lock().give_up_all();
+    let (mut network, standing) = (net.client.network().clone(), net.chain.lock().recovery.clone().unwrap());
+    network.checkpoint = Some(EpochChain::from_checkpoint(&network.genesis, &[standing]).unwrap());
+    let client = Client::new(network, Options::default()).unwrap();
+    let pinned = client.epochs().generation();
+    net.chain.lock().give_up_from(Height(2));
+    for asker in [&client, &net.client] {
+        asker.knows_last_recovery(ValidatorId(0)).await.ok();
+    }
+    assert_ne!(net.client.epochs().generation(), Generation::first(client.network_id()));
+    assert_eq!(client.epochs().generation(), pinned);
+}
+
 /// To a client whose clock is slow, a block that was given up looks new.
 #[tokio::test]
 async fn the_receipt_of_an_earlier_run_needs_the_witnesses_although_its_block_looks_new() {
