@@ -40,3 +40,7 @@ For the same reason, it cannot tell fast clocks from five days of outage. `a_new
 A validator that is silent for a minute counts as one that has pruned, or one dead validator would stop the bank. The adapter asks again each minute, and pays until [a source has the blocks](given-up-keys-stayed-given-up.md). An archive helps only through an observer.
 
 A new index's first reading [has no bound](an-upgraded-adapter-stopped-paying.md).
+
+`a_new_index_pays_no_old_key_again_whose_block_is_pruned_everywhere` and `a_new_index_pays_no_old_key_again_whose_block_only_a_stopped_validator_has` are expected to fail too. A stopped validator looks the same whether it has the block or is gone for good, so no length of waiting ends the second case.
+
+A long hold whose block is pruned shows only as held money, and may have any key. A 404 for its payer could therefore be false, and the adapter answers `history_missing`. `an_unused_key_is_not_found_although_the_block_of_its_payers_long_hold_is_pruned` is expected to fail.

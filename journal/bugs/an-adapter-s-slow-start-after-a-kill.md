@@ -13,8 +13,7 @@ A second note is written before each commit, with the files' identities and the 
 During a checkpoint the main file changes too. So each commit puts a random stamp into the header, which a checkpoint writes first. If the last commit was cut short and the main file has its stamp, the check is skipped as well.
 A copy that is read from its start has that stamp only if it began after the checkpoint did. The note has its own time, so a restored note counts for nothing.
 
-After a loss of power the notes may be stale. So a writer that commits also syncs a lease each second, on a thread of its own, with the kernel's boot id. If the machine has started anew, and the same two files were last changed
-within the lease, the check is skipped. A start that needs the check removes the lease first, and so does a running adapter that finds its files changed. Four other ways were weighed.
+After a loss of power the notes may be stale, and the check is made. A cure for that [let restored files pass](a-reboot-let-an-adapter-s-restored-files-pass.md), and was undone. Four other ways were weighed.
 
 | Option | Verdict |
 |---|---|
@@ -25,18 +24,14 @@ within the lease, the check is skipped. A start that needs the check removes the
 
 ## The test
 
-`a_kill_during_a_commit_costs_no_check_unless_the_log_is_older` in `crates/adapter/src/database/tests.rs`. It failed with the fix taken out. `a_kill_during_a_checkpoint_costs_no_check` and `a_loss_of_power_costs_no_check` were expected failures. The second now also changes the boot id in the lease, as a new start does. Its old form is one of the cases of `a_lease_covers_no_restore`. No real power was cut.
+`a_kill_during_a_commit_costs_no_check_unless_the_log_is_older` in `crates/adapter/src/database/tests.rs`. It failed with the fix taken out. `a_kill_during_a_checkpoint_costs_no_check` was an expected failure.
 
 ## What it costs, and what is left
 
-Each commit writes one more small file, without a sync, and the header's page. Each database that is being written costs two more syncs a second, for which no commit waits. After a loss of power, the adapter now trusts the disk to have kept what was synced, as validators do.
-A restore in place gets by if it leaves the lease alone, ends within about four seconds of the last commit, and is followed by a new start of the machine. So does an image of a running disk that was not taken at one moment.
+Each commit writes one more small file, without a sync, and the header's page.
 
-A commit that outlasts its lease still leads to the whole check if the power fails then. So does a kill during a checkpoint that left the header out, since a reader was still using the commit before. The lease cannot cover that,
-since a script that kills and restores would look the same. `a_kill_during_a_checkpoint_that_a_reader_holds_back_costs_no_check` is expected to fail.
+A loss of power still leads to the whole check. So does a kill during a checkpoint that left the header out, since a reader was still using the commit before. A script that kills and restores would look the same.
+`a_loss_of_power_costs_no_check` and `a_kill_during_a_checkpoint_that_a_reader_holds_back_costs_no_check` are expected to fail.
 
 An adapter with 10,000 keys also takes some seconds to raise its fences. Only a key can raise its own, so that takes an order for each. Paying before all are raised would let an older adapter pay the same idempotency key from an account with another key.
 One fence for a whole member would let any of its keys stop all others. `a_first_payment_waits_only_for_the_fence_of_its_own_key` is expected to fail.
-
-`a_file_that_is_restored_within_its_lease_is_checked_after_a_reboot` is the expected failure for a restore that the lease covers, and an uneven image leaves the same files. Only their contents differ from what a loss of power leaves,
-so the only cure is the whole check after every power cut. `the_writers_lease_covers_the_changes_of_its_next_seconds` takes the lease that a writer has stored, and tries files that changed just within it and just after it.

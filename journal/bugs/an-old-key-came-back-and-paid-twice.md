@@ -16,3 +16,7 @@ The adapter ends it at once where it can. An account can use an id only once, so
 **What is left.** A standby has neither the stray's id nor a way to raise the old fence. Release 0.7.0 has that fault too, at a standby that lists only the new key. `a_key_that_comes_back_pays_no_request_that_a_standby_has_paid` is expected to fail.
 Waiting for a minute after each change of key would not do, since the first adapter signs with the old key until it is refused, which can be days later. The feed does not show such changes either.
 Waiting at every start with an unused key would cover a crashed adapter, at the price of a minute's stop, but not one that is cut off and signs on.
+
+An adapter that has lost `signed.db` knows no more than a standby, and `a_key_that_comes_back_pays_no_request_twice_after_a_lost_file_of_signings` is expected to fail.
+No adapter can end the case. Bytes that it has never seen are valid again from the block that gives the key back, and can be in that very block. Before it, no account lets anybody raise that key's fence.
+The ledger would have to refuse whatever was signed before an account's last change of key, and keep that time for every account.

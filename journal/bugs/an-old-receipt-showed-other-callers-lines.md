@@ -17,3 +17,5 @@ The adapter hands out a whole submission only if each of its lines concerns the 
 ## What it costs, and what is left
 
 Such a caller must ask the adapter's operator for the receipt. The old blocks hash each submission whole, so no narrower proof exists.
+
+`a_caller_gets_the_receipt_of_its_own_line_from_before_the_upgrade` is expected to fail.

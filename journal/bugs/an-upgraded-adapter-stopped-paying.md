@@ -10,7 +10,7 @@
 
 The stop had protected nothing. Release 0.7.0 promises five days, its index has at least those, and it pays any older key again. The guide's way around the stop was to leave 0.7.0 running during the reading, which left the same keys open for as long.
 
-**Tests.** `an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys` was an expected failure. It gave the payment four seconds, and failed with the fix at a load of 490 on 32 cores. Its reading never ends, so it now sets no such limit.
+**Tests.** `an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys` was an expected failure. It gave the payment four seconds, and failed with the fix at a load of 490 on 32 cores. Its reading never ends, so it now sets no such limit, and checks afterwards that no old block has been read or given up. [A test on a paused clock](an-upgraded-adapter-paid-a-forgotten-key.md) bounds the wait.
 In that run, `an_instant_payment_is_accepted_rejected_timed_out_or_returned` got `PDNG` for a request whose 30 seconds span three starts of adapters. That test is unchanged.
 `a_new_index_pays_no_old_key_while_it_reads_them` failed with a first version of the fix, which judged a gap by its last block alone.
 `a_probe_of_a_pruned_block_does_not_wait_for_a_silent_validator` covers the probes.
@@ -29,7 +29,9 @@ The ledger's state cannot decide it, since that has no keys. Each kind of gap ta
 
 | Gap | Choice | Expected failure |
 |---|---|---|
-| 0.7.0 has left it. | Pay on, as that release would. | `a_key_that_0_7_0_has_forgotten_pays_nothing_while_old_keys_are_read` |
+| 0.7.0 has left it. | Wait for up to five seconds, and then pay on, as that release would. | `a_key_that_0_7_0_has_forgotten_pays_nothing_while_old_keys_are_read` |
 | The index is new. | Wait, since its callers were promised that a key pays once for good. | `a_new_index_pays_a_new_key_while_it_reads_old_ones` |
 
 The ledger can prove that no key of the adapter has ever had a fence, which would let a bank's first adapter start at once. That was not built, since an adapter whose keys were replaced along with its disk looks the same.
+
+A new index also waits for a listed observer that is away, since that may be the only source of old keys. `a_new_index_pays_a_new_key_while_an_observer_is_away` is expected to fail, and paying would break `a_new_index_pays_no_old_key_again_while_an_observer_that_may_have_it_is_away`.

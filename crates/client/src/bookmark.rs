@@ -14,6 +14,13 @@ pub struct Bookmark {
     pub(crate) recoveries: Vec<Landmark>,
 }
 
+impl Bookmark {
+    /// The block's hash.
+    pub fn block(&self) -> Digest {
+        self.block
+    }
+}
+
 /// The block that a recovery has made.
 #[derive(Clone, Copy, Debug, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(crate) struct Landmark {

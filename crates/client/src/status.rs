@@ -23,6 +23,8 @@ const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
 /// It outlasts the wait for a connection behind a firewall, and the question through a carrier after that.
 const STALL_SURVEY_MAX: Duration = Duration::from_secs(7);
+/// Longer than replacing a leader takes.
+const STALL_MIN: Duration = Duration::from_secs(5);
 const CLOCK_ERROR_HARMLESS: Duration = Duration::from_millis(500);
 
 /// The part of a validator's status that a client acts on.
@@ -37,6 +39,10 @@ pub struct Overview {
     pub wall_time: Timestamp,
     pub peers: Vec<PeerOverview>,
     pub evidence: Vec<Equivocation>,
+    #[serde(default)]
+    waiting_us: u64,
+    #[serde(default)]
+    awaits_clocks: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -58,6 +64,18 @@ impl Overview {
     pub fn clock_gap(network_time: Timestamp, wall_time: Timestamp) -> Option<Duration> {
         let agrees = |time: Timestamp| now() - time <= ID_EARLY_MAX && time - now() <= ID_LATE_MAX / 2;
         (!agrees(network_time) && !agrees(wall_time)).then(|| (now() - wall_time).max(wall_time - now()))
+    }
+
+    fn lacks_a_quorum(&self) -> bool {
+        matches!(self.check_ready(), Err(Setback::Refused { .. }))
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.lacks_a_quorum() || self.awaits_clocks
+    }
+
+    fn has_work(&self) -> bool {
+        self.waiting_us > 0
     }
 
     fn check_ready(&self) -> Result<(), Setback> {
@@ -190,13 +208,29 @@ impl Client {
     /// Whether so many validators say that they lack the block at `height`, and can have nothing ordered, that the rest are
     /// no quorum. A few that are cut off from a running network cannot say so. Liars among them can only make the caller wait.
     pub(crate) async fn is_stalled_before(&self, height: Height) -> bool {
+        self.are_stuck_before(height, Overview::lacks_a_quorum).await
+    }
+
+    /// Whether the network cannot commit the block after the `latest`, although it may still prove that one. The others are not
+    /// asked if the `first` validator is idle.
+    pub async fn commits_nothing(&self, latest: &Header, first: ValidatorId) -> bool {
+        let (own, next) = (self.with_timeout(CONNECT_WAIT_MAX).overview(first).await, latest.height.next());
+        if own.is_ok_and(|its| !its.is_stalled() && !its.has_work()) {
+            return false;
+        }
+        // Their work may be a liar's junk, which needs no block. So the network is asked for one.
+        self.are_stuck_before(next, Overview::is_stalled).await
+            || self.are_stuck_before(next, Overview::has_work).await
+                && self.with_timeout(STALL_MIN).close_period(latest.time.next()).await.is_err()
+    }
+
+    async fn are_stuck_before(&self, height: Height, is_stuck: fn(&Overview) -> bool) -> bool {
         let (client, network) = (Self { is_bulk: false, ..self.clone() }, *self.network_id());
         let is_stalled = |validator| {
             distant_status(client.link(validator).clone(), network).map(|reply| {
                 let Ok(reply) = reply else { return false };
-                let readiness =
-                    serde_json::from_str::<Overview>(&reply.engine_json).map(|its| its.check_ready());
-                reply.height < height.0 && matches!(readiness, Ok(Err(Setback::Refused { .. })))
+                reply.height < height.0
+                    && serde_json::from_str(&reply.engine_json).is_ok_and(|its| is_stuck(&its))
             })
         };
         let answers: FuturesUnordered<_> = self.validators().map(is_stalled).collect();

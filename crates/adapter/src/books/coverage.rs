@@ -32,7 +32,7 @@ pub struct Coverage {
     /// The network gives no earlier blocks.
     pub is_stuck: bool,
     /// The index has the keys of every block, other than those that the network had pruned when it was asked, and those that
-    /// release 0.7.0 has left out. That one took their keys for new ones, so an upgrade does not stop to read them.
+    /// release 0.7.0 has left out. An upgrade [waits for those](super::upgrade) only for some seconds.
     pub has_keys: bool,
 }
 

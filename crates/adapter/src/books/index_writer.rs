@@ -60,6 +60,16 @@ impl IndexWriter {
         })?)
     }
 
+    /// Retires all blocks up to the `last`, which is the rival of one that stands and is dated no later than `time`. That one may
+    /// have the same payments, so their keys stay used until the chain shows otherwise.
+    pub fn disown(&mut self, last: Height, time: Timestamp) -> Result<()> {
+        Ok(self.database.write(|transaction| {
+            retired::move_base(transaction, last)?;
+            retired::uncover(transaction, Height(last.0 - 1))?;
+            set_unread(transaction, time)
+        })?)
+    }
+
     /// Adds the `blocks` after `before` up to `base`, unless the index has another base by now.
     pub fn prepend(&mut self, before: &Header, base: Height, blocks: &[FeedBlock]) -> Result<()> {
         let unread = if before.height == Height(0) { Timestamp(0) } else { before.time };

@@ -19,3 +19,4 @@ mod retired;
 pub mod statement;
 #[cfg(test)]
 mod tests;
+mod upgrade;

@@ -95,24 +95,6 @@ impl Adapter {
         Ok(())
     }
 
-    /// For an index that does not say what it has dropped, which release 0.7.0 did by the clock alone.
-    async fn date_base(&self, block_time: Timestamp) -> Result<Timestamp> {
-        let Span { base, tip } = self.index.span()?;
-        if base == Height(0) {
-            return Ok(Timestamp(0));
-        }
-        if let Some((header, _)) = unless_pruned(self.client.without_the_silent().header(base).await)? {
-            return Ok(header.time.min(now()));
-        }
-        let by_its_rule = Timestamp(time::ago(HISTORY, block_time).0.saturating_sub(1));
-        Ok(match self.index.page(base, tip.height, 0)?.0.first() {
-            // The clock was fast when the lines before this one were dropped.
-            Some(first) if first.time > now() + HISTORY => now(),
-            Some(first) => first.time.min(by_its_rule),
-            None => by_its_rule,
-        })
-    }
-
     /// Adds earlier blocks, until the index has every hold that may not have been over for five days.
     pub(super) async fn keep_reaching_back(&self, writer: &Mutex<IndexWriter>) -> Infallible {
         let mut blocks = 1;
@@ -241,20 +223,36 @@ impl Adapter {
     /// certified rivals. So those blocks are read again.
     pub(super) async fn replace_rivals(&self, writer: &Mutex<IndexWriter>) -> Result<()> {
         let recoveries =
-            Vec::from_iter(self.client.epochs().handoffs().recoveries().map(|its| its.header.height));
-        let (Span { base, tip }, generation) = (self.index.span()?, self.client.generation());
-        for mut last in recoveries.into_iter().map(|its| Height(its.0 - 1)).filter(|last| *last <= tip.height)
-        {
-            let mut count = 1;
-            while last > base
-                && let Some(stretch) = self.stretch_up_to(&self.client, last, base, &mut count).await?
-                && self.client.generation() == generation
-            {
+            Vec::from_iter(self.client.epochs().handoffs().recoveries().map(|its| its.header.clone()));
+        let generation = self.client.generation();
+        for recovery in recoveries {
+            let (Span { base, tip }, mut last, mut count) =
+                (self.index.span()?, Height(recovery.height.0 - 1), 1);
+            while (base.next()..=tip.height).contains(&last) {
+                let stretch = self.stretch_up_to(&self.client, last, base, &mut count).await?;
+                if self.client.generation() != generation {
+                    return Ok(());
+                }
+                let Some(stretch) = stretch else { break };
                 block_in_place(|| writer.lock().replace(stretch.before.height, &stretch.blocks))?;
                 last = if stretch.is_certified { base } else { stretch.before.height };
             }
+            if self.client.generation() == generation && self.has_rival_before(&recovery)? {
+                self.coverage.send_replace(Coverage::NONE);
+                block_in_place(|| {
+                    writer.lock().disown(Height(recovery.height.0 - 1), recovery.time.min(now()))
+                })?;
+            }
         }
         Ok(())
+    }
+
+    /// The `recovery` names the block that it has built on, even if that is pruned.
+    fn has_rival_before(&self, recovery: &Header) -> Result<bool> {
+        let height = Height(recovery.height.0 - 1);
+        Ok(height > Height(0)
+            && self.index.bookmark(height)?.is_none_or(|its| its.block() != recovery.parent)
+            && !self.index.page(Height(height.0 - 1), height, 0)?.0.is_empty())
     }
 
     /// Drops the blocks that a recovery has given up. Those up to `kept` stand, and the index may show that later ones do.

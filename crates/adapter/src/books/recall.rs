@@ -6,7 +6,7 @@ use switchyard_client::Movement;
 use switchyard_types::{AccountId, Height};
 
 use super::booked::Booked;
-use super::index::{Among, Index};
+use super::index::{Among, Index, mark};
 use super::past::unless_pruned;
 use super::payment::Payment;
 use super::resolver::Found;
@@ -40,6 +40,13 @@ impl Index {
         Ok(self.retired(&key.0)?.into_iter().map(|(_, payer)| payer).collect())
     }
 
+    /// Nearly every key is new, and this one query shows it.
+    fn may_have(&self, Tag(key): Tag) -> Result<bool> {
+        let sql = "SELECT 1 WHERE EXISTS (SELECT * FROM lines WHERE key = ?1) OR EXISTS (SELECT * FROM retired WHERE mark = ?1)
+            OR EXISTS (SELECT * FROM undone_rejections WHERE key = ?1)";
+        Ok(!self.0.query(sql, [mark(&key)], |_| Ok(()))?.is_empty())
+    }
+
     /// Among the lines of `payers` that `fit`.
     pub fn traces(
         &self,
@@ -48,6 +55,9 @@ impl Index {
         payers: impl Fn(AccountId) -> bool,
         fits: impl Fn(&Booked) -> bool,
     ) -> Result<Traces> {
+        if !self.may_have(key)? {
+            return Ok(Traces::Plain(Found::None));
+        }
         let fits = |booked: &Booked| payers(booked.line.transfer.from) && fits(booked);
         let found = self.resolve(Among::Sent(key), fits)?;
         if life == KeyLife::WhileIndexed || found.best().is_some_and(|best| !best.is_rejected()) {

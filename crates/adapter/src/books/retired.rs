@@ -99,10 +99,15 @@ pub(super) fn cover(transaction: &Transaction, after: Height, last: Height) -> R
         .map(drop)
 }
 
+/// Notes that the keys of the blocks after `kept` are not all known.
+pub(super) fn uncover(transaction: &Transaction, kept: Height) -> Result<()> {
+    transaction.execute("DELETE FROM retired_spans WHERE after >= ?", [kept.0 as i64])?;
+    transaction.execute("UPDATE retired_spans SET last = ?1 WHERE last > ?1", [kept.0 as i64]).map(drop)
+}
+
 /// A recovery has given up the blocks after `kept`.
 pub(super) fn go_back(transaction: &Transaction, kept: Height) -> Result<()> {
     transaction.execute("DELETE FROM retired WHERE place >= ?", [place(kept.next(), 0)])?;
-    transaction.execute("DELETE FROM retired_spans WHERE after >= ?", [kept.0 as i64])?;
-    transaction.execute("UPDATE retired_spans SET last = ?1 WHERE last > ?1", [kept.0 as i64])?;
+    uncover(transaction, kept)?;
     transaction.execute("DELETE FROM given_up WHERE last > ?", [kept.0 as i64]).map(drop)
 }

@@ -9,11 +9,15 @@
 //!
 //! A commit's checkpoint changes the main file too. But each commit puts a random stamp into the file's header, which the checkpoint
 //! writes first. A copy with that stamp cannot have begun before the checkpoint, so the log has every page that it may lack.
+//!
+//! All that holds only until the machine starts anew. An image of a running disk keeps the inodes and times too, and may have
+//! taken the files' contents at another moment.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
@@ -35,7 +39,12 @@ struct Intent {
     stamp: i32,
     /// In seconds. A note that has been restored has a later time of change.
     taken: i64,
+    boot: String,
 }
+
+/// The kernel's id for the time between two starts of the machine.
+pub(super) static BOOT: LazyLock<Option<String>> =
+    LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").ok());
 
 /// The files as the writer has left them.
 pub struct Custody {
@@ -86,10 +95,7 @@ impl Custody {
         };
         match left.files.zip(see(&self.path)) {
             Some((old, new)) if old.iter().zip(&new).all(fits) => Ok(new),
-            _ => {
-                super::lease::revoke(&self.path);
-                Err(replaced(&self.path))
-            }
+            _ => Err(replaced(&self.path)),
         }
     }
 }
@@ -108,13 +114,13 @@ fn see(path: &Path) -> Option<[Seen; 2]> {
     Some([of(path)?, of(&path.with_extension("db-wal"))?])
 }
 
-fn note(path: &Path) -> io::Result<()> {
+pub(super) fn note(path: &Path) -> io::Result<()> {
     overwrite(&path.with_extension(NOTE), &identities(path)?)
 }
 
 pub fn note_intent(path: &Path, seals: [i64; 2], stamp: i32) -> io::Result<()> {
-    let taken = jiff::Timestamp::now().as_second();
-    overwrite(&path.with_extension(INTENT), &Intent { files: identities(path)?, seals, stamp, taken })
+    let (taken, boot) = (jiff::Timestamp::now().as_second(), BOOT.clone().unwrap_or_default());
+    overwrite(&path.with_extension(INTENT), &Intent { files: identities(path)?, seals, stamp, taken, boot })
 }
 
 fn overwrite(path: &Path, value: &impl borsh::BorshSerialize) -> io::Result<()> {
@@ -131,7 +137,8 @@ pub fn is_unbroken(path: &Path) -> bool {
 
 /// The seals of which the database must have one, if only its last commit has written it since that began.
 pub fn intended_seals(path: &Path) -> Option<[i64; 2]> {
-    let Intent { files: [main, log], seals, stamp, taken } = read(&path.with_extension(INTENT))?;
+    let Intent { files: [main, log], seals, stamp, taken, .. } = read(&path.with_extension(INTENT))
+        .filter(|its: &Intent| BOOT.as_ref().is_none_or(|boot| *boot == its.boot))?;
     let [main_now, log_now] = identities(path).ok()?;
     let is_same_file = |old: Identity, new: Identity| (old.0, old.1) == (new.0, new.1) && old.2 <= new.2;
     if main == main_now {

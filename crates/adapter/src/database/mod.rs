@@ -2,7 +2,6 @@
 
 mod ages;
 mod custody;
-mod lease;
 mod seal;
 #[cfg(test)]
 mod tests;
@@ -22,7 +21,6 @@ use switchyard_client::FileError;
 
 pub use self::ages::Ages;
 use self::custody::Custody;
-use self::lease::Renewer;
 pub use self::writer::Writer;
 
 const FORMAT: u32 = 1;
@@ -42,11 +40,8 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
 
 /// Opens the file's one writer with these `settings`, and runs the statements that make its empty `tables`.
 pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileError> {
-    let is_unbroken = custody::is_unbroken(path) || lease::has_outlasted_the_machine(path);
+    let is_unbroken = custody::is_unbroken(path);
     let seals = custody::intended_seals(path);
-    if !is_unbroken {
-        lease::revoke(path);
-    }
     let mut connection = Connection::open(path).map_err(damaged(path))?;
     // Closing would otherwise write a log that has been refused into a file that may be good.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(damaged(path))?;
@@ -62,7 +57,7 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileE
         return Err(FileError::new(path, TORN));
     }
     set_up(&mut connection, tables).map_err(damaged(path))?;
-    Ok(Database { connection, custody: Custody::take(path).into(), lease: Renewer::default() })
+    Ok(Database { connection, custody: Custody::take(path).into() })
 }
 
 fn set_up(connection: &mut Connection, tables: &str) -> rusqlite::Result<()> {
@@ -77,7 +72,6 @@ fn set_up(connection: &mut Connection, tables: &str) -> rusqlite::Result<()> {
 pub struct Database {
     connection: Connection,
     custody: Arc<Custody>,
-    lease: Renewer,
 }
 
 impl Database {
@@ -91,7 +85,6 @@ impl Database {
         change: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
         self.custody.change(|| {
-            self.lease.renew(&self.custody.path);
             let transaction = self.connection.transaction()?;
             let (before, result) = (seal::value(&transaction)?, change(&transaction)?);
             let (after, stamp) = (seal::value(&transaction)?, rand::random());

@@ -134,7 +134,7 @@ fn a_kill_during_a_checkpoint_costs_no_check() {
 }
 
 /// Whether a start reads all rows if the files that have these `endings` are from before the last commit and its checkpoint.
-/// What happens `then` may change its lease.
+/// What happens `then` may change its notes.
 fn reads_everything_with_older(endings: &[&str], then: impl FnOnce(&Path)) -> bool {
     let (folder, settings) = (tempfile::tempdir().unwrap(), "PRAGMA wal_autocheckpoint = 1");
     let path = folder.path().join("own.db");
@@ -159,44 +159,37 @@ fn a_file_that_is_restored_after_a_kill_during_a_checkpoint_is_checked() {
     assert!(reads_everything_with_older(&["db-custody", "db"], |_| ()));
 }
 
-/// Leaves the lease as a new start of the machine does, if the files were last changed so many `seconds` after it was taken.
-fn restart_machine(path: &Path, seconds: i64) {
-    let mut lease = lease::Lease::read(path).unwrap();
-    lease.boot = lease.boot.replace('-', "+");
-    lease.taken = jiff::Timestamp::now().as_second() - seconds;
-    lease.files = lease.files.map(|(inode, _)| (inode, lease.taken));
-    lease.write(path).unwrap();
+/// Leaves the notes as a new start of the machine finds them.
+fn restart_machine(path: &Path) {
+    let (intent, boot) = (path.with_extension("db-intent"), custody::BOOT.as_ref().unwrap());
+    let rest = fs::read(&intent).unwrap().strip_suffix(boot.as_bytes()).unwrap().to_vec();
+    fs::write(intent, [rest, boot.replace('-', "+").into()].concat()).unwrap();
 }
 
 const NOTES: [&str; 2] = ["db-custody", "db-intent"];
 
+/// A known issue: only the contents tell the files from those of a restore, and reading those is the check.
 #[test]
+#[should_panic = "it has read everything"]
 fn a_loss_of_power_costs_no_check() {
-    assert!(
-        !reads_everything_with_older(&NOTES, |path| restart_machine(path, -10)),
-        "it has read everything"
-    );
+    assert!(!reads_everything_with_older(&NOTES, restart_machine), "it has read everything");
 }
 
 #[test]
-fn a_lease_covers_no_restore() {
-    assert!(reads_everything_with_older(&NOTES, |_| ()), "the machine has not started anew");
-    assert!(reads_everything_with_older(&NOTES, |path| restart_machine(path, 600)), "the files are later");
-    assert!(
-        reads_everything_with_older(&NOTES, |path| restart_machine(path, -600)),
-        "the clock has gone back"
-    );
-    let replace = |path: &Path| {
-        restart_machine(path, -10);
-        let copy = path.with_extension("copy");
-        fs::copy(path, &copy).and_then(|_| fs::rename(&copy, path)).unwrap();
+fn a_file_that_is_restored_is_checked_with_or_without_a_reboot() {
+    for older in [&NOTES, &["db-custody", "db"]] {
+        assert!(reads_everything_with_older(older, |_| ()));
+        assert!(reads_everything_with_older(older, restart_machine), "the older file has got by");
+    }
+}
+
+#[test]
+fn an_image_of_a_disk_from_during_a_commit_is_checked() {
+    let boot_from_image = |path: &Path| {
+        assert!(custody::intended_seals(path).is_some(), "a kill alone would cost no check");
+        restart_machine(path);
     };
-    assert!(reads_everything_with_older(&NOTES, replace), "it is another file");
-    let refuse = |path: &Path| {
-        assert!(open_small(path).is_err());
-        assert!(lease::Lease::read(path).is_none(), "the refused files would get by after a new start");
-    };
-    assert!(reads_everything_with_older(&NOTES, refuse));
+    assert!(reads_everything_with_older(&["db-custody"], boot_from_image), "the image has got by");
 }
 
 /// A known issue: the checkpoint has left the header and its stamp out, so the file looks like a restored one.
@@ -217,29 +210,15 @@ fn a_kill_during_a_checkpoint_that_a_reader_holds_back_costs_no_check() {
     assert!(open(&path, "", TABLES).is_ok(), "it has read everything");
 }
 
-#[test]
-fn the_writers_lease_covers_the_changes_of_its_next_seconds() {
-    let folder = tempfile::tempdir().unwrap();
-    let (path, now) = (folder.path().join("own.db"), || jiff::Timestamp::now().as_second());
-    let before = now();
-    open_small(&path).unwrap().write(|transaction| transaction.execute_batch(COMMITS[0])).unwrap();
-    let lease = lease::Lease::read(&path).unwrap();
-    assert!((before..=now()).contains(&lease.taken));
-    let covers = |seconds: [i64; 2]| {
-        let mut found = lease::files(&path).unwrap();
-        found.iter_mut().zip(seconds).for_each(|(file, later)| file.1 = lease.taken + later);
-        lease.covers(lease.taken, found)
-    };
-    assert_eq!([[1, 1], [3, 3], [4, 3], [3, 4]].map(covers), [true, true, false, false]);
-}
-
-/// A known issue: the disk holds just what a loss of power leaves, but for the contents, and reading those is the check.
-/// An image of a running disk that was not taken at one moment looks the same.
+/// A known issue: an image keeps the inodes and their times, so it fits its note like the disk of an adapter that has stopped.
 #[test]
 #[should_panic = "the older file has got by"]
-fn a_file_that_is_restored_within_its_lease_is_checked_after_a_reboot() {
-    let is_checked = reads_everything_with_older(&["db-custody", "db"], |path| restart_machine(path, -10));
-    assert!(is_checked, "the older file has got by");
+fn an_image_whose_note_is_later_than_its_contents_is_checked() {
+    let boot_from_image = |path: &Path| {
+        custody::note(path).unwrap();
+        restart_machine(path);
+    };
+    assert!(reads_everything_with_older(&["db"], boot_from_image), "the older file has got by");
 }
 
 /// A known issue: the commit changes the files' lengths and times too.

@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -26,6 +27,7 @@ const RAISES_AT_ONCE: usize = 2_000;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// After so long without proof that its tenure lasts, the adapter does not call itself ready.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+const STALL_LOOK_INTERVAL: Duration = Duration::from_secs(3);
 /// Two adapters that start together can each get some of the fences. Pauses of different lengths let one get them all.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 const SUPERSEDED: &str = "another adapter has taken over, or somebody has raised the fence of one of the keys. \
@@ -44,6 +46,7 @@ pub struct Tenure {
     ending: watch::Sender<Option<Ending>>,
     /// When the network and the index were last found in order, or why they have not been since.
     checked: Mutex<Result<Instant>>,
+    is_stalled: AtomicBool,
     /// The keys whose devices have failed to sign, until they do again.
     pub silent_devices: Mutex<HashMap<KeyNumber, Problem>>,
 }
@@ -70,6 +73,7 @@ impl Tenure {
             "the adapter has not got the newest block for {} seconds",
             silence.as_secs()
         );
+        require!(!self.is_stalled.load(Ordering::Relaxed), Unavailable, "the network commits nothing");
         self.require_a_fence()?;
         self.silent_devices.lock().values().next().cloned().map_or(Ok(()), Err)
     }
@@ -206,6 +210,28 @@ impl Adapter {
             ending = tenure.ended() => ending,
             never = check => never,
             never = self.keep_trying_devices(tenure) => match never {},
+            never = self.keep_looking_for_a_stall(tenure) => match never {},
+        }
+    }
+
+    /// An idle network commits nothing either, so the validators are asked whenever no block has come for a while.
+    async fn keep_looking_for_a_stall(&self, tenure: &Tenure) -> Infallible {
+        let mut progress = self.progress.subscribe();
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            let Ok(latest) = self.client.latest_header().await else { continue };
+            let ask = async {
+                loop {
+                    sleep(STALL_LOOK_INTERVAL).await;
+                    let is_stalled = self.client.commits_nothing(&latest, self.options.member).await;
+                    tenure.is_stalled.store(is_stalled, Ordering::Relaxed);
+                }
+            };
+            tokio::select! {
+                never = ask => return never,
+                _ = progress.wait_for(|its| its.has(tenure.generation, latest.height.next())) => {}
+            }
+            tenure.is_stalled.store(false, Ordering::Relaxed);
         }
     }
 
@@ -235,6 +261,9 @@ impl Adapter {
         // An adapter that is still running goes on paying while this one catches up, and for good if this one cannot.
         self.read_fresh(Index::span).await?;
         let block_time = self.require_five_days().await?.block_time;
+        if !contest.has_had_tenure {
+            self.await_forgotten_keys().await?;
+        }
         self.read_unit(CurrencyId(0)).await?;
         let generation = self.client.generation();
         let raise = |number| async move {
@@ -259,7 +288,8 @@ impl Adapter {
         let (ending, checked) = (watch::Sender::new(None), Mutex::new(Ok(Instant::now())));
         Ok(has_begun.then(|| {
             let fences = std::mem::take(&mut contest.raised);
-            let tenure = Tenure { generation, fences, ending, checked, silent_devices: Mutex::default() };
+            let (is_stalled, silent_devices) = Default::default();
+            let tenure = Tenure { generation, fences, ending, checked, is_stalled, silent_devices };
             self.forget_dead_strays(&tenure, block_time);
             Arc::new(tenure)
         }))

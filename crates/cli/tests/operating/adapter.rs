@@ -200,8 +200,9 @@ fn a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone() {
     assert!(c.get("/v1/iso20022/inbox").status >= 500);
 }
 
-#[test]
-fn a_receipt_from_before_the_upgrade_goes_only_to_a_caller_whom_all_its_lines_concern() {
+/// The answers to a caller that asks for the first line of each old block. In the last, its account 5 has paid alone.
+/// Before that, its account 1 and another's have paid in one submission.
+fn fetch_old_receipts() -> Vec<service::Reply> {
     let mut net = Net::unpack_of("0.6.0", "jobs");
     net.start_all();
     let folder = &net.folder;
@@ -212,11 +213,23 @@ fn a_receipt_from_before_the_upgrade_goes_only_to_a_caller_whom_all_its_lines_co
     folder.write("a/adapter.toml", "callers = [{ token_file = 'token', accounts = '1, 5' }]");
     let adapter = Adapter::start(folder.command("adapter --member 1 --dir a --listen 127.0.0.1:0"));
     let caller = adapter.with("authorization", &format!("Bearer {}", "a".repeat(32)));
-    let fetch = |height| caller.get(&format!("/v1/receipts/{height}/0"));
-    // Account 5 paid alone. Before that, accounts 1 and 3 paid in one submission.
-    let alone = line["height"].as_u64().unwrap();
-    fetch(alone).json(200);
-    assert!((1..alone).map(fetch).any(|reply| reply.status == 403 && reply.body.contains("other lines")));
+    (1..=line["height"].as_u64().unwrap())
+        .map(|height| caller.get(&format!("/v1/receipts/{height}/0")))
+        .collect()
+}
+
+#[test]
+fn a_receipt_from_before_the_upgrade_goes_only_to_a_caller_whom_all_its_lines_concern() {
+    let mut replies = fetch_old_receipts();
+    replies.pop().unwrap().json(200);
+    assert!(replies.iter().any(|reply| reply.status == 403 && reply.body.contains("other lines")));
+}
+
+/// A known issue: an old block hashes each submission whole, so no proof shows only one of its lines.
+#[test]
+#[should_panic(expected = "the caller's own line is refused")]
+fn a_caller_gets_the_receipt_of_its_own_line_from_before_the_upgrade() {
+    assert!(fetch_old_receipts().iter().all(|reply| reply.status != 403), "the caller's own line is refused");
 }
 
 /// Runs `test` with both banks' adapters and the pacs.008, once a loss has undone its accept and its hold has expired.
@@ -355,16 +368,47 @@ fn restart_all(net: &mut Net, is_pruning: bool) {
     net.folder.await_status(|status| status["voters"] == 4);
 }
 
-/// A known issue: only the block that stands can show that a line is not its own.
+#[test]
+fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
+    let (doomed, adapter) = keep_a_rivals_line(1, true);
+    let reply = adapter.get("/v1/payments/undone?from=2");
+    assert_ne!(reply.status, 200, "the undone line is shown as settled");
+    reply.fails(503, "history_missing");
+    // The block that stands may have the same payment.
+    adapter.pay("undone", &rival_order()).fails(503, "history_missing");
+    assert_eq!(adapter.pay("later", &rival_order()).json(200)["repeat"], true);
+    assert_eq!(doomed.run("balance 9").done()["balance"], 1001);
+}
+
+/// A known issue: a recovery names only the last block on which it has built.
 #[test]
 #[should_panic(expected = "the undone line is shown as settled")]
-fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
+fn the_line_of_an_earlier_undone_rival_goes_although_the_block_that_stands_is_pruned() {
+    let (_doomed, adapter) = keep_a_rivals_line(2, true);
+    assert_ne!(adapter.get("/v1/payments/undone?from=2").status, 200, "the undone line is shown as settled");
+}
+
+/// A known issue: once a second loss has given up its recovery, a rival's line lies among certified blocks, which are not read again.
+#[test]
+#[should_panic(expected = "the undone line is shown as settled")]
+fn the_line_of_an_undone_rival_goes_although_no_recovery_that_stands_follows_it() {
+    let (_doomed, adapter) = keep_a_rivals_line(2, false);
+    assert_ne!(adapter.get("/v1/payments/undone?from=2").status, 200, "the undone line is shown as settled");
+}
+
+fn rival_order() -> serde_json::Value {
+    json!({"from": 2, "to": 9, "amount": "1", "currency": "XXX"})
+}
+
+/// Starts an adapter whose index has the undone payment `undone`, so many blocks before the recovery.
+fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
     let mut doomed = Doomed::start();
+    doomed.back_up(&doomed.pay(2)["height"]);
     let start = |doomed: &Doomed| {
         let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
         Adapter::start(doomed.net.folder.command(line))
     };
-    let order = json!({"from": 2, "to": 9, "amount": "1", "currency": "XXX"});
+    let order = rival_order();
     let index = doomed.net.folder.path("a/data/index.db");
     let adapter = start(&doomed);
     adapter.pay("undone", &order).json(200);
@@ -384,18 +428,20 @@ fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
     // The adapter follows the chain while the validators prune it, and then gets the line that release 0.7.0 kept.
     let plant = format!(
         "CREATE TRIGGER plant AFTER INSERT ON lines WHEN NEW.key NOT NULL BEGIN
-         INSERT OR IGNORE INTO lines VALUES (({recovery} << 16) - 1, {line}); END"
+         INSERT OR IGNORE INTO lines VALUES ((({recovery} - {depth}) << 16) + 65535, {line}); END"
     );
     let adapter = start(&doomed);
     adapter.get("/v1/payments/undone?from=2").fails(404, "not_found");
-    restart_all(&mut doomed.net, true);
-    doomed.net.folder.await_status(|_| {
-        doomed.run(&format!("transfer --from 0 --to 1 --amount 1 --reference {}", "r".repeat(30))).done();
-        adapter.get("/v1/feed?after=now").json(200);
-        let read = |validator| doomed.run(&format!("block {recovery} --validator {validator}"));
-        ALL.into_iter().all(|validator| read(validator).json["error"] == "pruned")
-    });
-    restart_all(&mut doomed.net, false);
+    if is_pruned {
+        restart_all(&mut doomed.net, true);
+        doomed.net.folder.await_status(|_| {
+            doomed.run(&format!("transfer --from 0 --to 1 --amount 1 --reference {}", "r".repeat(30))).done();
+            adapter.get("/v1/feed?after=now").json(200);
+            let read = |validator| doomed.run(&format!("block {recovery} --validator {validator}"));
+            ALL.into_iter().all(|validator| read(validator).json["error"] == "pruned")
+        });
+        restart_all(&mut doomed.net, false);
+    }
     drop(adapter);
     rusqlite::Connection::open(&index).unwrap().execute_batch(&plant).unwrap();
     let adapter = start(&doomed);
@@ -403,6 +449,6 @@ fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
     adapter.get("/v1/payments/later").json(200);
     drop(adapter);
     rusqlite::Connection::open(&index).unwrap().execute_batch("DROP TRIGGER plant").unwrap();
-    let reply = start(&doomed).get("/v1/payments/undone?from=2");
-    assert_ne!(reply.status, 200, "the undone line is shown as settled");
+    let adapter = start(&doomed);
+    (doomed, adapter)
 }

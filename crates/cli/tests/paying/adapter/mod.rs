@@ -16,10 +16,13 @@ mod json;
 mod keys;
 mod messages;
 mod new_keys;
+mod pruned;
 mod rivals;
 mod service;
 mod stale;
+mod status;
 mod strangers;
+mod upgrade;
 
 use switchyard_harness::testnet::Spec;
 use switchyard_types::FaultModel;

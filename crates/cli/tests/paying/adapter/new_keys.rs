@@ -161,6 +161,13 @@ fn ask_between_two_rekeys(new: &str, next: &str, ask: fn(&Adapter) -> u16) -> (u
     rekey(&net.folder, if new == "listed" { &listed } else { &foreign });
     match next {
         "running" => signal(&adapter.process, Signal::CONT),
+        "first without signed.db" => {
+            drop(adapter);
+            for file in ["signed.db", "signed.db-wal"] {
+                std::fs::remove_file(net.folder.path("first/data").join(file)).unwrap();
+            }
+            adapter = start(&net.folder, "first");
+        }
         dir => {
             drop(adapter);
             adapter = start(&net.folder, dir);
@@ -205,6 +212,16 @@ fn a_key_that_comes_back_pays_no_request_that_a_standby_has_paid() {
     // The first signing lasts for a minute, which a crowded machine can use up.
     assert!(
         (0..3).all(|_| repeat_between_two_rekeys("listed", "standby").1 == 1),
+        "the request has paid twice"
+    );
+}
+
+/// A known issue: the adapter then knows no more than a standby.
+#[test]
+#[should_panic(expected = "the request has paid twice")]
+fn a_key_that_comes_back_pays_no_request_twice_after_a_lost_file_of_signings() {
+    assert!(
+        (0..3).all(|_| repeat_between_two_rekeys("listed", "first without signed.db").1 == 1),
         "the request has paid twice"
     );
 }

@@ -1,0 +1,68 @@
+//! What `/v1/status` says while the adapter's payments could not settle.
+
+use switchyard_types::ValidatorId;
+
+use super::json::order;
+use super::service::Adapter;
+use super::{eventually, start_adapter, start_net};
+use crate::calendar::{Calendar, DAY};
+
+/// The validators' clocks are days apart, so they prove their latest block but commit nothing.
+fn stall() -> (Calendar, Adapter) {
+    let mut calendar = Calendar::of(start_net());
+    let adapter = start_adapter(&calendar.net.folder, 0, "a");
+    adapter.pay("first", &order(0, 1, "0.01")).json(200);
+    calendar.net.processes.kill_all();
+    for (validator, days) in (0..4).zip(0..) {
+        calendar.ahead = days * DAY;
+        calendar.start_one(ValidatorId(validator));
+    }
+    eventually(|| (adapter.get("/v1/accounts/0").status == 200).then_some(()));
+    (calendar, adapter)
+}
+
+#[test]
+fn an_adapter_is_not_ready_while_anybodys_payment_waits_on_a_stalled_network() {
+    let (mut calendar, adapter) = stall();
+    let status = || adapter.get("/v1/status");
+    eventually(|| {
+        let stalled = calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3");
+        assert_eq!(stalled.json["error"], "unknown");
+        status().body.contains("commits nothing").then_some(())
+    });
+    calendar.net.processes.kill_all();
+    calendar.net.start_all();
+    calendar.net.folder.run("transfer --from 8 --to 9 --amount 1").done();
+    eventually(|| (status().status == 200).then_some(()));
+}
+
+/// A known issue: an idle network commits nothing either, and only a submission tells the two apart.
+#[test]
+#[should_panic(expected = "the adapter calls itself ready")]
+fn an_adapter_is_not_ready_on_a_network_that_proves_its_latest_block_but_commits_nothing() {
+    let (calendar, adapter) = stall();
+    let is_ready = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        adapter.get("/v1/status").status == 200
+    };
+    let has_been_ready = (0..600).any(is_ready);
+    let stalled = calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3");
+    assert_eq!(stalled.json["error"], "unknown");
+    assert!(!has_been_ready, "the adapter calls itself ready");
+}
+
+/// A known issue: silence looks like a slow answer at first, and the status asks the network nothing itself.
+#[test]
+#[should_panic(expected = "the adapter calls itself ready")]
+fn an_adapter_is_not_ready_from_the_moment_at_which_it_is_cut_off() {
+    let net = start_net();
+    let adapter = start_adapter(&net.folder, 0, "a");
+    // A crowded machine can use up the ten seconds.
+    for _ in 0..5 {
+        eventually(|| (adapter.get("/v1/status").status == 200).then_some(()));
+        (0..4).for_each(|validator| net.processes.pause(ValidatorId(validator)));
+        let status = adapter.get("/v1/status").status;
+        (0..4).for_each(|validator| net.processes.resume(ValidatorId(validator)));
+        assert_eq!(status, 503, "the adapter calls itself ready");
+    }
+}
