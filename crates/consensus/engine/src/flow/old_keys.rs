@@ -135,7 +135,8 @@ impl Core {
         handoffs.retain(|handoff| !self.furthest_epochs().holds(handoff));
         // Once the download has taken one that the present keys have sealed, it knows enough to check the rest.
         let present = self.furthest_epochs().current().epoch;
-        handoffs.truncate(handoffs.iter().take_while(|its| its.header.epoch < present).count() + 1);
+        let needed = handoffs.iter().take_while(|its| its.header.epoch < present).count() + 1;
+        let rest = handoffs.split_off(needed.min(handoffs.len()));
         if handoffs.is_empty() && offer.is_none() {
             return true;
         }
@@ -145,12 +146,30 @@ impl Core {
             return false;
         }
         let mut epochs = self.furthest_epochs().clone().unpinned();
-        handoffs.iter().all(|handoff| epochs.extend(handoff).is_ok())
-            && offer.is_none_or(|Offer { header, certificate, .. }| {
-                let is_in_force = |signers: Signers| !self.furthest_epochs().has_outlived(&signers);
-                epochs.check_commit(header.epoch, header, certificate).is_ok()
-                    && (epochs.signers(header.epoch).is_ok_and(is_in_force)
-                        || self.corroborate((from, Shown::Snapshot), header.epoch, &certificate.statement))
-            })
+        if !handoffs.iter().all(|handoff| epochs.extend(handoff).is_ok()) {
+            return false;
+        }
+        let Some(Offer { header, certificate, .. }) = offer else {
+            self.learn_eras(from, epochs, &rest);
+            return true;
+        };
+        let is_in_force = |signers: Signers| !self.furthest_epochs().has_outlived(&signers);
+        epochs.check_commit(header.epoch, header, certificate).is_ok()
+            && (epochs.signers(header.epoch).is_ok_and(is_in_force)
+                || self.corroborate((from, Shown::Snapshot), header.epoch, &certificate.statement))
+    }
+
+    /// An offer holds only the handoff of its own epoch, and the links ask only about eras that change who may connect. So
+    /// this keeps the `epochs` that a peer has shown the download, and as many `later` ones as that peer's ration pays for.
+    fn learn_eras(&mut self, from: ValidatorId, mut epochs: EpochChain, later: &[Handoff]) {
+        for handoff in later {
+            let checks = handoff.certificate.signatures.len();
+            if !self.peers.afford_checks(self.now, from, checks) || epochs.extend(handoff).is_err() {
+                break;
+            }
+        }
+        if !self.furthest_epochs().has_era(epochs.current().era()) {
+            self.outbox.push(Output::Proved(epochs.into()));
+        }
     }
 }

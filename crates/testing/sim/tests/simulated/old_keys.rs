@@ -73,3 +73,26 @@ fn a_new_machine_replays_only_the_blocks_that_present_members_bear_out() {
 fn a_new_machine_takes_a_snapshot_if_only_a_liar_offers_the_blocks_of_replaced_keys() {
     expect_true_copy(|| Setup { retain: Some(seconds(1)), segment_bytes: 4 << 10, ..Setup::new("pbft", 4) });
 }
+
+/// Its checkpoint has retired the keys of its backup. An era that its links do not learn of follows, and then another epoch.
+#[test]
+fn a_restored_machine_takes_a_snapshot_from_eras_beyond_its_checkpoint() {
+    let mut cluster =
+        quiet(Setup { retain: Some(seconds(1)), segment_bytes: 4 << 10, ..Setup::new("pbft", 4) });
+    cluster.set_load(Some(millis(20)));
+    cluster.run_for(seconds(1));
+    let backup = cluster.back_up(NEW);
+    replace_key(&mut cluster, 0);
+    let checkpoint = cluster.witness.chain.epochs().clone().pinned();
+    (1..3).for_each(|machine| replace_key(&mut cluster, machine));
+    let (epoch, rejoin) = (cluster.epoch().epoch, cluster.rejoin_order(0));
+    cluster.insist(&rejoin);
+    cluster.expect("another epoch begins", SOON, |cluster| cluster.epoch().epoch > epoch);
+    cluster.kill(NEW);
+    cluster.run_for(seconds(8));
+    cluster.restore_data(NEW, &backup);
+    cluster.restart(NEW);
+    cluster.give(NEW, Input::Proved(checkpoint.into()));
+    cluster.expect_voting(&[NEW], seconds(30));
+    assert!(cluster.machines[NEW].downloads > 0);
+}
