@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use switchyard_client::{Cause, Error, Job, Keys, Signing};
+use switchyard_client::{Cause, Error, Job, Keys, PaymentStatus, Proofs, Signing, now};
 use switchyard_types::*;
 use tokio::sync::Barrier;
 
@@ -194,11 +194,21 @@ fn a_refused_transfer_is_retried_until_it_settles_and_no_further() {
     });
 }
 
-/// `expired` from `submit` concerns one signing, and a status concerns every signing under its id.
 #[test]
 fn an_id_stays_pending_after_one_signing_has_expired_only_while_another_can_settle() {
-    use switchyard_client::{PaymentStatus, Proofs, now};
+    expire_signings([(2, Some(1), PaymentStatus::Pending), (61, None, PaymentStatus::Expired)]);
+}
 
+#[test]
+fn an_id_from_before_the_genesis_has_expired_although_there_is_no_block() {
+    expire_signings([(3600, None, PaymentStatus::Expired), (2, Some(3600), PaymentStatus::Pending)]);
+}
+
+/// The ages in seconds of a signing's id and of its deadline, and the status of that id.
+type Expiry = (u64, Option<u64>, PaymentStatus);
+
+/// `expired` from `submit` concerns one signing, and a status concerns every signing under its id.
+fn expire_signings(cases: [Expiry; 2]) {
     Net::start(OPENING).folder.with_client(async |client, _| {
         let (payer, ago) = (AccountId(1), |seconds: u64| Timestamp(now().0 - seconds * 1_000_000));
         let key = client.network().genesis.test.unwrap().key(TestKey::Account(payer));
@@ -209,10 +219,10 @@ fn an_id_stays_pending_after_one_signing_has_expired_only_while_another_can_sett
             client.submit(&Submission::sign(client.network_id(), &key, content), None).await
         };
         let status = async |id| client.payment_status(payer, id, Proofs::Checked).await.unwrap();
-        let [young, old] = [2, 3600].map(|age| SubmissionId::new(ago(age), &[1; 10]));
-        for (id, not_after, wanted) in
-            [(old, None, PaymentStatus::Expired), (young, Some(ago(3600)), PaymentStatus::Pending)]
-        {
+        let cases =
+            cases.map(|(age, late, wanted)| (SubmissionId::new(ago(age), &[1; 10]), late.map(ago), wanted));
+        let young = cases.iter().map(|(id, ..)| *id).max_by_key(|id| id.time()).unwrap();
+        for (id, not_after, wanted) in cases {
             let error = submit(id, not_after).await.unwrap_err();
             assert!(error.is_refusal(Cause::Expired), "{wanted:?}: {error:?}");
             assert_eq!(status(id).await, wanted);

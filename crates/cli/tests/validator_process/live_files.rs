@@ -8,7 +8,10 @@ const BALANCE: &str = "balance 0 --timeout 1";
 
 /// It has a certificate that the network's folder trusts, and admits no client yet.
 fn with_tls() -> Validator {
-    let validator = Validator::among(1);
+    add_tls(Validator::among(1))
+}
+
+fn add_tls(validator: Validator) -> Validator {
     let section = "[api_tls]\ncertificate = 'api.pem'\nkey = 'api.key'\nclient_authority = 'clients.pem'\n";
     validator.edit("config.toml", |text| text + section);
     reissue(&validator);
@@ -159,21 +162,34 @@ fn a_running_client_is_shut_out_when_revoked_and_comes_back_with_renewed_files()
     eventually(|| read().ok());
 }
 
-#[test]
-fn a_reader_reads_but_does_not_pay_and_its_authoritys_expiry_is_announced() {
-    let validator = with_tls();
+/// A reader is refused a transfer, and asks for a statement, which ends with this `status` and these `words`. Neither makes a block.
+fn serve_a_reader(version: FormatVersion, status: i32, words: &str) -> (Validator, Running) {
+    let validator = add_tls(Validator::in_version(version, 1));
     fs::write(validator.home.join("readers.pem"), validator.issue_client().0).unwrap();
     validator.edit("config.toml", |text| text + "reader_authority = 'readers.pem'\n");
-    let _running = validator.start("");
+    let running = validator.start("");
     validator.await_output(BALANCE, 0, "");
+    if version < FormatVersion::NEWEST {
+        // It announces the newest version unasked, which makes a block.
+        validator.await_page("/status.json", "\"ready\":[0]");
+    }
     let before = validator.run("balance 0");
 
     let (code, text) = validator.run("transfer --from 0 --to 1 --amount 5");
     assert!(code != Some(0) && text.contains("read_only"), "{text}");
-    // Its statement needs no block to close the period, and makes none.
-    validator.await_output("statement --member 0 --since 2020-01-01 --until now --timeout 1", 0, "");
+    validator.await_output("statement --member 0 --since 2020-01-01 --until now --timeout 1", status, words);
     assert_eq!(validator.run("balance 0"), before);
+    (validator, running)
+}
 
+#[test]
+fn before_version_4_a_reader_is_told_that_it_cannot_close_a_period() {
+    serve_a_reader(FormatVersion::V3, 3, "may only read");
+}
+
+#[test]
+fn a_reader_reads_but_does_not_pay_and_its_authoritys_expiry_is_announced() {
+    let (validator, _running) = serve_a_reader(FormatVersion::NEWEST, 0, "");
     for file in ["`api_tls.reader_authority`", "client.pem"] {
         validator.await_output(
             "status",

@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use switchyard_harness::testnet::{Spec, validator_folder};
 use switchyard_node::{Config, Interposer, Listen, LogLevel, NodeError};
-use switchyard_types::{FaultModel, Genesis, ValidatorId};
+use switchyard_types::{FaultModel, FormatVersion, Genesis, ValidatorId};
 use tempfile::TempDir;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_switchyard");
@@ -55,8 +55,12 @@ impl Drop for Running {
 
 impl Validator {
     fn among(validators: usize) -> Self {
-        let (net, spec) =
-            (TempDir::new().unwrap(), Spec::local(validators, 10, "pbft", FaultModel::Byzantine).unwrap());
+        Self::in_version(FormatVersion::NEWEST, validators)
+    }
+
+    fn in_version(version: FormatVersion, validators: usize) -> Self {
+        let spec = Spec { version, ..Spec::local(validators, 10, "pbft", FaultModel::Byzantine).unwrap() };
+        let net = TempDir::new().unwrap();
         spec.write(net.path()).unwrap();
         Self { home: validator_folder(net.path(), ValidatorId(0)), net, listen: spec.hosts[0].listen() }
     }
