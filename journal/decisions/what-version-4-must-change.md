@@ -10,7 +10,7 @@ Version 4 is only for faults that no client can close by itself.
 | [A raw retry beside its first try](payments-that-no-rule-can-tie.md) | `NAME+refused` cannot begin before `NAME`, or after `NAME` has wholly settled. | None new |
 | [Claims waste names, and a pause stops them](../bugs/claims-were-treated-as-payments.md) | A claim uses a daily name, is wasted only by a frozen payer, and passes a pause. | None new |
 | One payee in a paused currency stops a file | A payment or a hold meets a pause only in its payer's currency. | None new |
-| [A new issuer issues again](../bugs/a-new-issuer-issued-again.md) | An issue or a redemption is `overtaken` if another issuer of the currency has changed its supply under the name, in any try. A `conflict` would invite a new name. | A record in the book. The design had a list of former issuers, which would have refused names that had issued nothing, missed retries, and made the fetch depend on the state. |
+| [A new issuer issues again](../bugs/a-new-issuer-issued-again.md) | An issue or a redemption is `overtaken` if another issuer of the currency has changed its supply under the name, in any try. A `conflict` would invite a new name. A founding issuer's job from before version 4 counts if its hash fits the same lines. | A record in the book. The design had a list of former issuers, which would have refused names that had issued nothing, missed retries, and made the fetch depend on the state. |
 | [A payee relabels its payer's debit](../bugs/a-payee-relabelled-its-payer-s-debit.md) | An answer has its hold's reference or none, and its tag, digest and return mark or none of those. | The 16 bytes that an open hold left free in its cell |
 | [An earlier try outlives a refusal](../bugs/an-earlier-try-outlived-a-refusal.md) | A refused join or accept makes earlier ids of it late. | A memo among the ids |
 | [A retry splits a pruned group](../bugs/a-retry-settled-part-of-a-group.md) | The ledger notes refused groups, and each issuer's predecessor. | [Notes](the-ledgers-notes.md) in the book |

@@ -96,7 +96,7 @@ impl Ledger {
 
     /// Where to fetch the names for an execution that comes before the next commit.
     pub fn shelved(&self) -> Shelved {
-        self.state.book.shelved()
+        Shelved { unnoted_issuers: self.state.charter.unnoted_issuers.clone(), ..self.state.book.shelved() }
     }
 
     /// As [`Self::execute_with`], for a ledger whose shelf cannot fail.

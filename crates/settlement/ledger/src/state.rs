@@ -28,12 +28,16 @@ pub struct Charter {
     pub founders: Vec<Member>,
     /// Those of the genesis.
     currencies: Vec<FoundingCurrency>,
+    /// The founding issuers, if the network began before version 4 and so took no notes of their issues.
+    pub unnoted_issuers: Arc<[AccountId]>,
     pub capacity: Capacity,
 }
 
 impl Charter {
     pub fn new(genesis: &Genesis) -> Self {
+        let unnoted = genesis.currencies.iter().filter(|_| genesis.format_version() < FormatVersion::V4);
         Self {
+            unnoted_issuers: unnoted.filter_map(|currency| currency.issuer).collect(),
             network: genesis.id(),
             founders: genesis.members.clone(),
             currencies: genesis.currencies.clone(),

@@ -79,7 +79,7 @@ impl Book {
     }
 
     pub fn shelved(&self) -> Shelved {
-        Shelved { shelf: self.shelf.clone(), pages: self.first }
+        Shelved { shelf: self.shelf.clone(), pages: self.first, unnoted_issuers: Arc::default() }
     }
 
     /// Must come before each execution.

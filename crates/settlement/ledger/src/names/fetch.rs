@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use switchyard_types::*;
 
 use super::claims::claim_keys;
-use super::issues::issue_stems;
+use super::issues::{issue_stems, unnoted_keys};
 use super::keys::{name_key, note_key, rival_key};
 use super::reading::keys_near;
 use super::retries::first_try_keys;
@@ -16,8 +16,10 @@ use crate::register::Key;
 
 /// The shelf as it is for one ledger until its next commit. It needs no lock on the ledger.
 pub struct Shelved {
-    pub(super) shelf: Option<Arc<dyn Shelf>>,
-    pub(super) pages: u64,
+    pub(crate) shelf: Option<Arc<dyn Shelf>>,
+    pub(crate) pages: u64,
+    /// Those of the ledger's charter. Only a fetch needs them.
+    pub(crate) unnoted_issuers: Arc<[AccountId]>,
 }
 
 /// Some batches, decoded, and what the shelf has under the keys that they need.
@@ -48,6 +50,7 @@ impl Shelved {
                     content.action.actors().into_iter().zip(offsets.iter().copied()).map(with_head).collect();
                 keys.extend(actors.iter().map(|(_, head, _)| *head));
                 keys.extend(claim_keys(content).chain(first_try_keys(content)));
+                keys.extend(unnoted_keys(content, &self.unnoted_issuers).map(|(_, key)| key));
                 stems.extend(issue_stems(content));
                 names.push((label, job, actors));
             }

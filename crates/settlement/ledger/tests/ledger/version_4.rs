@@ -311,12 +311,7 @@ fn a_retry_needs_a_first_try_that_has_not_settled() {
     }
 }
 
-/// A known issue: version 3 did not record which names had changed a supply. Our clients search for those.
-#[test]
-#[should_panic(expected = "one name has issued twice")]
-fn a_name_that_has_issued_before_the_activation_binds_later_issuers() {
-    let chain = &mut Chain::of(Genesis { version: 3, ..genesis_with_currencies(48) });
-    issue(chain, "funding", 0, 1, 5);
+fn activate(chain: &mut Chain) {
     let version = FormatVersion::V4;
     for validator in (0..MEMBERS).map(ValidatorId) {
         let key = chain.genesis.members[validator.index()].validator_key;
@@ -324,11 +319,48 @@ fn a_name_that_has_issued_before_the_activation_binds_later_issuers() {
         assert_eq!(chain.outcome(&announcement), Settled);
     }
     chain.wait(Duration::from_secs(3));
-    let activation = Activation { number: 0, version, threshold: Some(Threshold::Most) };
+    let activation =
+        Activation { number: chain.ledger.certified().motions, version, threshold: Some(Threshold::Most) };
     chain.obey(0, MemberOrder::Activate(chain.approved(activation, 3)));
     assert_eq!(chain.ledger.certified().next_epoch.as_ref().unwrap().version, version);
+}
+
+#[test]
+fn what_a_founding_issuer_has_issued_or_redeemed_before_the_activation_is_not_done_again() {
+    let act = |chain: &mut Chain, label, operation, from, to| {
+        let job = whole(chain, label, &[Line::new(operation, transfer(from, to, 5))]);
+        chain.fate(&job)
+    };
+    for is_shelved in [false, true] {
+        let chain = &mut Chain::of(Genesis { version: 3, ..genesis_with_currencies(48) });
+        issue(chain, "funding", 0, 1, 5);
+        issue(chain, "refused", 0, 99, 5);
+        issue(chain, "dollars", 6, 7, 5);
+        act(chain, "cash", Operation::Redeem, 0, 0);
+        act(chain, "rent", Operation::Pay, 0, 1);
+        shelve(chain, is_shelved);
+        activate(chain);
+        assert_eq!(set_currency(chain, 0, "EUR", 2), Opened(AccountId(48)));
+        let again = [issue(chain, "funding", 48, 1, 5), act(chain, "cash", Operation::Redeem, 48, 48)];
+        assert_eq!(again, [Fate::Overtaken; 2], "one name has changed the supply twice");
+        for (label, payee) in [("refused", 99), ("dollars", 7), ("rent", 1)] {
+            assert_eq!(issue(chain, label, 48, payee, 5), Fate::Included, "{label}");
+        }
+    }
+}
+
+/// A known issue: version 3 did not record which names had changed a supply. Our clients search for those.
+#[test]
+#[should_panic(expected = "one name has issued twice: [Included, Included]")]
+fn a_name_that_has_issued_before_the_activation_binds_later_issuers() {
+    let chain = &mut Chain::of(Genesis { version: 3, ..genesis_with_currencies(48) });
+    issue(chain, "changed", 0, 1, 5);
     assert_eq!(set_currency(chain, 0, "EUR", 2), Opened(AccountId(48)));
-    assert_ne!(issue(chain, "funding", 48, 1, 5), Fate::Included, "one name has issued twice");
+    issue(chain, "funding", 48, 1, 5);
+    activate(chain);
+    assert_eq!(set_currency(chain, 0, "EUR", 2), Opened(AccountId(49)));
+    let fates = [issue(chain, "changed", 49, 1, 6), issue(chain, "funding", 49, 1, 5)];
+    assert!(!fates.contains(&Fate::Included), "one name has issued twice: {fates:?}");
 }
 
 #[test]
