@@ -110,8 +110,11 @@ pub async fn submit(session: Arc<Session>, submission: Submission) -> Result<Ans
     let Error::Refused { cause: cause @ (Cause::Used | Cause::Overtaken), .. } = error else {
         return Err(error);
     };
-    // A former issuer has used the name, so nothing is left to finish. `pay` raises the same.
-    if cause == Cause::Used && action.lines().any(|line| line.changes_supply()) {
+    // If this issuer has not used the name, a former one has, so nothing is left to finish. `pay` raises the same.
+    let issuer = action.lines().find(LineRef::changes_supply).map(|line| Scope::Account(line.actor()));
+    if let (Cause::Used, Some(issuer)) = (cause, issuer)
+        && Box::pin(first_use(&session.client, issuer, &name.label)).await?.is_none()
+    {
         return Err(error);
     }
     if name == Name::of_job(&name.label, &action) {
