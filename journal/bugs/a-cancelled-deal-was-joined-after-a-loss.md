@@ -14,3 +14,6 @@
 
 **The second fix.** Raw lines and clients of 0.7.0 could still join, and so could anyone once an issuer had resumed. In version 4 each epoch records the height of the last loss, and the ledger refuses a join of an older deal as `lapsed`. The client's rule lost its exception for paused currencies, so it also covers version 3, where raw lines can still join.
 `the_ledger_takes_no_join_of_a_deal_whose_cancellation_a_loss_has_undone` and `a_deal_whose_cancellation_a_loss_has_undone_takes_no_join_once_its_currency_is_resumed` were expected failures until then. A deal whose settlement was undone must now be made anew too.
+
+**Why every open deal ends.** A loss that undoes a cancellation leaves the same chain as one that undoes none, and the lost blocks may be on no disk. So any rule that lets the second deal be joined lets the first one too.
+The parties that have joined would have to sign once more, which is what a new deal has them do. `a_deal_that_nobody_has_cancelled_can_be_joined_after_a_loss` is expected to fail.

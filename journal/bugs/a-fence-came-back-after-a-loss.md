@@ -23,4 +23,7 @@ The first fix took the remainder by 4,093. That left only 256 choices within a s
 A raise can get 1.25 s ahead of the clock, where 0.7.0 got 0.07 s ahead.
 
 While the time stands still, a number can come back up to once in 65,536 times if 0.7.0 has chosen it, or if two ranks leave the same remainder. That cannot be made impossible. Unrelated recoveries differ only in hashes, which are longer than a fence,
-and the undone number is on no chain that stands. `unrelated_recoveries_share_no_fence` is expected to fail. An adapter also signs the generation, so it does not depend on this.
+and the undone number is on no chain that stands. `unrelated_recoveries_share_no_fence` is expected to fail.
+
+Nor can a new client keep clear of 0.7.0, which may take any of the 65,536 numbers above its own clock. Starting 65,536 higher would help only if both clocks showed the same microsecond. Block time creeps, so the overlap would just come 0.07 s later.
+`no_fence_of_release_0_7_0_comes_back_after_a_recovery` is expected to fail. An adapter also signs the generation, so it does not depend on this.

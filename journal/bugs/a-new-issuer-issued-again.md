@@ -22,9 +22,21 @@
 
 **Wrong advice.** In version 4, `submit` passed on the ledger's `overtaken`, which tells its caller to send the rest of the job. Every call now looks up the note, and fails with `used`. `the_ledger_heeds_a_former_issuers_names` failed without that.
 Python's `submit` still turned that into `Unanswered`, with the same advice. It now raises what `pay` does, as `scripts/known-issues/mended/python_submit_under_a_new_issuer.py` shows.
+That fix took every `used` for a former issuer's, although validators also say it of a duplicate whose block is pruned. So a settled issue raised `Refused`, as a model found on real processes.
+`submit` now raises that only if the issuer itself has not used the name. `scripts/known-issues/mended/python_submit_of_a_pruned_issue.py` failed without that.
+
+**A founding issuer's issue from before version 4.** Its record has a hash of the job. So the ledger puts the founding issuer in place of the new one, and leaves the submission out if the hash then fits and a line had changed the supply.
+That refuses nothing but true reruns, and does nothing in a network that began in version 4. Elsewhere it costs each issue one look-up for each founding issuer.
+`what_a_founding_issuer_has_issued_or_redeemed_before_the_activation_is_not_done_again` failed without it, and runs with the names in memory and on disk.
+
+We did not extend that to issuers that a motion named. The ledger reads its disk before it executes, by keys that must not depend on the state. A note in memory can lead to a name on disk, which that read would miss at some validators only, and they would diverge.
+It would also reach only the last such issuer, since version 3 overwrote the others.
+
+**Finding the motions.** Headers count the motions. So where over 65,536 accounts could have been an issuer, the client halves the chain down to each block that carried a motion, and asks only about the accounts that those have opened.
+If one of those reads fails, it asks about all accounts as before. `an_issuer_that_is_named_before_version_4_finds_the_former_ones_among_millions_of_accounts` failed without that.
 
 **What is left.** Version 3 kept neither a list of former issuers nor the kind of a line, and pruning removes the blocks that show both. After that, a former issuer's issue and a customer's transfer leave records that nothing can tell apart. Three faults follow, and each has an expected failure:
 
-- The ledger cannot refuse a raw rerun, or one from 0.7.0. It could do so for a founding issuer and the very same lines, by their hash, but not for the others. See `a_name_that_has_issued_before_the_activation_binds_later_issuers`.
+- The ledger cannot refuse a raw rerun, or one from 0.7.0, if its lines have changed or a motion had named the former issuer. See `a_name_that_has_issued_before_the_activation_binds_later_issuers`.
 - Our clients must refuse both records or neither, and they refuse both. See `a_customers_pruned_transfer_from_before_version_4_leaves_its_name_to_the_issuer`.
-- They must ask about every account that can have been an issuer. Stopping at the timeout would make issuing impossible. See `an_issuer_that_is_named_before_version_4_issues_within_its_timeout`.
+- They must ask about every account that can have been an issuer. Stopping at the timeout would make issuing impossible. See `an_issuer_that_is_named_before_version_4_in_a_pruned_block_issues_within_its_timeout`.

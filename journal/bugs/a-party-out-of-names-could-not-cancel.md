@@ -10,7 +10,12 @@
 
 **Test.** `an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else`. It was seen to fail without the fix.
 
-**Cost.** If every line of a deal was sent so, its end is forgotten 65 s after its deadline, and only a statement shows it.
+**What the fix caused.** If every line of a deal was sent so, the ledger forgets its end 65 s after its deadline, and the deal was then `unknown`.
+The client now searches the parties' movements backwards from the deadline, in spans that double, for the deal's last line. That has settled or cancelled the deal, or it is a join, and then the deal has expired.
+It reads every party's movements, since a cancellation is only among its own party's. A client that is bound to one validator asks them all, or one liar could hide the settlement and have the deal called expired.
+`the_end_of_a_deal_whose_lines_had_no_names_is_found_once_the_ledger_has_forgotten_it` failed without that.
 
-**What is left.** `the_end_of_a_deal_whose_lines_had_no_names_is_kept` is the expected failure for that. The ledger cannot keep such ends for good, since the limit on names is what bounds its disk.
-The client could search a party's movements, as it does for [a forgotten hold](the-guides-payee-stopped-at-an-old-hold.md). We have not built that. Every look at an old deal that nobody joined would then read up to a month of movements and find nothing.
+**Cost.** A look at an old deal that nobody joined reads up to a month of each party's movements, for one timeout at most, and is still `unknown`.
+
+**What is left.** The search fails once it meets pruned blocks. The ledger cannot keep such ends for good, since the limit on names is what bounds its disk.
+`the_end_of_a_deal_whose_lines_had_no_names_is_kept` is the expected failure for that.

@@ -13,3 +13,6 @@
 **What was rejected.** A digest of each reference in the results would make them unreadable for release 0.7.0.
 
 **Cost.** Late retries of lines whose references are plain numbers need that option.
+
+**Why that stays.** The ledger keeps only a hash of the whole job, and the file of a retry may have only some of its lines, with any of them mended. So nothing tells `4711` from a `0004711` that a spreadsheet has rewritten.
+`a_pruned_refusal_is_retried_with_the_number_that_was_its_reference` is expected to fail.

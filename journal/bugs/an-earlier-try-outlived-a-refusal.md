@@ -10,4 +10,9 @@
 
 **Test.** `a_refused_join_ends_an_earlier_try` was the expected failure. `a_refused_accept_ends_the_earlier_tries_for_good_and_no_later_one` shows both versions.
 
-**Cost.** About six look-ups for each single join or accept. A later try from a machine with a slower clock can be `expired`, and must be run again. Submissions of several lines are not covered, since each line would add a memo, and nor is a named join that a pause leaves out of its block.
+**What the fix caused.** An id may be dated 5 s after its block. So a later try from a machine with a slower clock could have an earlier id, and was `expired`.
+The client now signs an expired join or answer anew every half second, until 5 s have passed. It asks for a block before each try, since a slow machine dates its ids by the newest block. That is safe, as `expired` is final and the ledger takes a join or an accept only once.
+`an_accept_from_a_slow_machine_follows_a_refused_one_from_a_fast_machine` and `a_join_follows_a_refused_one_from_a_fast_machine` failed without that.
+Dating the new id 5 s ahead would have saved the wait, but validators judge their clocks by payers' ids.
+
+**Cost.** About six look-ups for each single join or accept. A later try from a machine with a slower clock can take 5 s longer. Submissions of several lines are not covered, since each line would add a memo, and nor is a named join that a pause leaves out of its block.

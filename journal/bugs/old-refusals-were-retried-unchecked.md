@@ -11,3 +11,6 @@
 **Test.** `an_old_refusal_is_retried_only_once_its_payer_has_checked_that_no_other_name_has_paid_it`. It was seen to fail with the program of 0.7.0.
 
 **Cost.** A program that retries payments from before 0.7.0 must now give that word.
+
+**Why that stays.** A payment under another name has nothing that ties it to the refusal. Its payee may have been mended, or its amount split, so no search of the payer's movements can rule it out. Only the payer's own books can.
+`an_old_refusal_that_was_never_paid_is_retried_without_its_payers_word` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Test.** `a_validator_that_has_just_died_does_not_count_towards_the_quorum`, `a_validator_that_does_not_answer_votes_only_if_most_views_say_so` and `a_validator_whose_quorum_needs_a_peer_that_is_far_ahead_says_how_far` failed without the fixes. `a_stall_at_an_activation_names_the_new_version` and `clocks_that_would_refuse_a_transfer_are_an_obstacle` were written with theirs.
 
-**Cost.** `status` may take 5 s longer. On a machine whose own clock is wrong it says `stalled`, since it cannot tell whose clock that is.
+**Cost.** `status` may take 5 s longer. It also [called a sound network stalled](status-misjudged-the-clocks.md) on a machine whose own clock was wrong.

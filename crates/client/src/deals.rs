@@ -1,22 +1,28 @@
 //! Deals: payments among several parties, which the last to join settles all at once.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use switchyard_types::limits::END_REMEMBERED;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use switchyard_types::limits::{END_REMEMBERED, HOLD_LIFE_MAX};
 use switchyard_types::*;
 
 use crate::link::Link;
 use crate::records::{self, Records};
 use crate::setback::Setback;
 use crate::witness::{Backing, unproved};
-use crate::{Answered, Cause, Client, Error, Job, Keys, ProvedLine};
+use crate::{Answered, Cause, Client, Error, Holder, Job, Keys, Movement, ProvedLine};
+
+/// The search for a forgotten deal begins with so many blocks, and reads the movements of so many parties at a time.
+const SEARCH_BLOCKS_MIN: u64 = 4;
+const SEARCHES_AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DealStatus {
     pub state: DealState,
     /// While it is open: the parties that have joined, each with the block in which it did.
     pub joined: Vec<(AccountId, Height)>,
-    /// The block that has ended it. There is none if it has expired with no party, or only just now.
+    /// The block that has ended it. There may be none if it has expired.
     pub ended: Option<Height>,
 }
 
@@ -52,7 +58,8 @@ impl Client {
         Ok(accounts.iter().map(|account| account.currency).collect())
     }
 
-    /// The deal's latest state. Fails with [`Error::UnknownHold`] if its deadline is long past and it has no record.
+    /// The deal's latest state. If its deadline is long past and it has no record, the parties' movements are searched.
+    /// Fails with [`Error::UnknownHold`] if no line of it is found within the timeout.
     pub async fn deal(&self, deal: &Deal) -> Result<DealStatus, Error> {
         require_form(deal)?;
         let (mut status, is_proved) = self.deal_record(deal).await?;
@@ -68,7 +75,61 @@ impl Client {
                 (status, _) = self.unbound().deal_record(deal).await.map_err(unproved)?;
             }
         }
+        if status.is_none() {
+            let (everyone, generation) = (self.unbound(), self.generation());
+            let search = tokio::time::timeout(self.timeout, Box::pin(everyone.forgotten_deal(deal))).await;
+            status = search.ok().and_then(Result::ok).flatten().filter(|_| self.generation() == generation);
+        }
         status.ok_or(Error::UnknownHold { id: deal.id() })
+    }
+
+    /// Searches backwards from the deadline, after which no line succeeds. None follows the one that ends the deal either, so
+    /// the last shows how it has ended. A cancellation is among the movements of its own party only.
+    async fn forgotten_deal(&self, deal: &Deal) -> Result<Option<DealStatus>, Error> {
+        let (id, newest) = (deal.id(), self.latest_header().await?);
+        let (mut last, mut reach) =
+            (self.height_before(deal.until.next(), &newest).await?.0, SEARCH_BLOCKS_MIN);
+        // If that block is pruned, the search ends where the blocks do.
+        let opening = Timestamp(deal.until.0.saturating_sub(HOLD_LIFE_MAX.as_micros() as u64));
+        let floor = self.hasty().height_before(opening, &newest).await.unwrap_or_default().0;
+        while last > floor {
+            let span = Height(last.saturating_sub(reach).max(floor) + 1)..=Height(last);
+            let searches =
+                Vec::from_iter(deal.parties.iter().map(|its| self.last_act(id, its.account, span.clone())));
+            let (mut acts, mut expiry) = (stream::iter(searches).buffered(SEARCHES_AT_ONCE), None);
+            while let Some(act) = acts.try_next().await? {
+                match act {
+                    Some(DealStatus { ended: Some(_), .. }) => return Ok(act),
+                    _ => expiry = expiry.or(act),
+                }
+            }
+            if expiry.is_some() {
+                return Ok(expiry);
+            }
+            (last, reach) = (span.start().0 - 1, 2 * reach);
+        }
+        Ok(None)
+    }
+
+    /// The end that the deal `id` has if nothing has followed the last of its lines among these movements of `party`.
+    async fn last_act(
+        &self,
+        id: DealId,
+        party: AccountId,
+        span: RangeInclusive<Height>,
+    ) -> Result<Option<DealStatus>, Error> {
+        let mut status = None;
+        let look = |one: Movement| {
+            let (state, ended) = match (&one.line.detail.operation, one.outcome) {
+                _ if one.hold != Some(id) => return,
+                (Operation::Join(_), Outcome::Held) => (DealState::Expired, None),
+                (Operation::Join(_), Outcome::Settled) => (DealState::Settled, Some(one.header.height)),
+                (Operation::Cancel(_), Outcome::Released) => (DealState::Cancelled, Some(one.header.height)),
+                _ => return,
+            };
+            status = Some(DealStatus { state, joined: Vec::new(), ended });
+        };
+        self.movements(Holder::Account(party), span, look).await.map(|()| status)
     }
 
     /// Also says whether the answer has a proof.
@@ -137,7 +198,8 @@ impl Client {
         };
         let line =
             Line::new(operation, Transfer { from: account, to: account, amount, reference: String::new() });
-        let sent = match self.send_act(generation, keys, deal, line).await {
+        let sent = match self.past_refused_tries(|| self.send_act(generation, keys, deal, line.clone())).await
+        {
             // What was read above may have been undone, and what was sent may have been kept.
             _ if self.generation() != generation => {
                 return match Box::pin(self.act_in(keys, deal, account, aim)).await {

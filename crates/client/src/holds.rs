@@ -2,6 +2,7 @@
 //!
 //! The ledger ends a hold only once, so an answer needs no name. A rerun learns from the hold's record whether it repeats.
 
+use futures_util::TryFutureExt;
 use switchyard_types::*;
 
 use crate::witness::{Backing, unproved};
@@ -160,7 +161,8 @@ impl Client {
         let Transfer { from, to, amount, .. } = placed.transfer;
         let placing = placed.detail.operation.clone();
         let action = Action::Lines(vec![answer.line(id, placed)]);
-        let sent = Answered::by(self.pay_unnamed(keys, self.terms(), &action, &[], |_| Ok(())).await?);
+        let send = || self.pay_unnamed(keys, self.terms(), &action, &[], |_| Ok(())).map_ok(Answered::by);
+        let sent = self.past_refused_tries(send).await?;
         if sent.outcome.is_success() {
             return Ok(sent);
         }

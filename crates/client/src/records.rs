@@ -6,14 +6,16 @@ use std::time::Duration;
 use switchyard_api::question::Call;
 use switchyard_api::{HoldsReply, HoldsRequest, OpenHoldsRequest};
 use switchyard_types::*;
+use tokio::time::{Instant, sleep};
 
 use crate::latest::Challenge;
 use crate::link::Link;
 use crate::setback::{Setback, decode};
-use crate::{Client, Confirmation, Error, FinalBlock, history};
+use crate::{Cause, Client, Confirmation, Error, FinalBlock, history};
 
 /// The result is known already, so a frozen validator that may hold what the others have pruned gets only a moment.
 const RECEIPT_WAIT: Duration = Duration::from_secs(3);
+const TRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// The result of accepting or rejecting a hold, or of joining or cancelling a deal.
 #[derive(Clone, Debug)]
@@ -107,6 +109,27 @@ pub(crate) async fn ask(
 }
 
 impl Client {
+    /// Has `send` sign and send a join or an accept, until it is no longer `expired` for the sake of an earlier try.
+    ///
+    /// A refused try ends all that have older ids, and a faster clock may have dated it a little after its own block.
+    pub(crate) async fn past_refused_tries<F: Future<Output = Result<Answered, Error>>>(
+        &self,
+        send: impl Fn() -> F,
+    ) -> Result<Answered, Error> {
+        let (began, mut is_last) = (Instant::now(), false);
+        loop {
+            match send().await {
+                Err(error) if error.is_refusal(Cause::Expired) && !is_last => sleep(TRY_PAUSE).await,
+                sent => return sent,
+            }
+            is_last = began.elapsed() > limits::ID_EARLY_MAX;
+            // On a machine whose clock is slow, only a new block makes ids later.
+            if let Ok(newest) = self.hasty().latest_header().await {
+                Box::pin(self.hasty().close_period(newest.time.next())).await.ok();
+            }
+        }
+    }
+
     /// The first line in the block at `height` that has succeeded on the hold or the deal `id`, and is `wanted`.
     pub(crate) async fn line_in(
         &self,

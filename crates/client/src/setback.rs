@@ -1,6 +1,7 @@
 //! Why one validator's answer to one attempt is of no use.
 
 use std::fmt::{self, Display};
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use switchyard_api::{Cause, Refusal};
@@ -36,6 +37,8 @@ pub(crate) enum Setback {
     Refused { cause: Cause, detail: String },
     /// A refusal that would count, but that nobody has signed.
     Hearsay { refusal: String },
+    /// Its clocks are so far from this machine's that it would take no submission from here.
+    OtherTime { gap: Duration },
     /// An answer that only a later release could judge.
     Newer,
     /// An answer that no honest validator gives.
@@ -90,6 +93,11 @@ impl Display for Setback {
             Self::Unreachable { reason, .. } => write!(f, "cannot be used: {reason}"),
             Self::Refused { cause, detail } => write!(f, "says {}: {detail}", cause.name()),
             Self::Hearsay { refusal } => write!(f, "says, without signing it, {refusal}"),
+            Self::OtherTime { gap } => write!(
+                f,
+                "says that the validators' clocks and this machine's differ by {} s: set whichever are wrong",
+                gap.as_secs()
+            ),
             Self::Newer => write!(f, "answers in a newer format than this release reads"),
             Self::Lie { reason } => write!(f, "gave a false answer: {reason}"),
         }

@@ -325,6 +325,14 @@ mod tests {
         assert!(numbers(1).is_disjoint(&numbers(1)), "a number can come back");
     }
 
+    /// A known issue: release 0.7.0 takes any of the 65,536 numbers above the time or the fence, whichever is higher.
+    #[test]
+    #[should_panic = "a number can come back"]
+    fn no_fence_of_release_0_7_0_comes_back_after_a_recovery() {
+        let old = HashSet::from_iter((1..=1 << 16).map(|step| (1 << 50) + step));
+        assert!(numbers(1).is_disjoint(&old), "a number can come back");
+    }
+
     fn numbers(rank: u64) -> HashSet<u64> {
         (0..FENCE_CHOICES).map(|choice| fence_after(1 << 50, rank, choice)).collect()
     }

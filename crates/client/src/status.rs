@@ -69,13 +69,7 @@ impl Overview {
             let detail = format!("there is no quorum: {voters} validators vote, and it takes {quorum}");
             return Err(Setback::refused(Cause::Behind, detail));
         }
-        if let Some(gap) = Self::clock_gap(network_time, wall_time) {
-            let seconds = gap.as_secs();
-            return Err(Setback::unreachable(format!(
-                "this machine's clock is {seconds} s off the network's"
-            )));
-        }
-        Ok(())
+        Self::clock_gap(network_time, wall_time).map_or(Ok(()), |gap| Err(Setback::OtherTime { gap }))
     }
 }
 

@@ -251,6 +251,16 @@ fn an_old_refusal_is_retried_only_once_its_payer_has_checked_that_no_other_name_
     assert_eq!(net.folder.run(retry).done()["repeat"], true);
 }
 
+/// A known issue: nothing shows that no other name has paid it.
+#[test]
+#[should_panic(expected = "add --checked-unpaid")]
+fn an_old_refusal_that_was_never_paid_is_retried_without_its_payers_word() {
+    let mut net = unpack("0.4.0", "jobs");
+    net.start_all();
+    net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
+    net.folder.run("transfer --from 3 --to 2 --amount 700 --name short --key firm.key --retry").done();
+}
+
 #[test]
 fn every_part_and_line_of_an_old_job_has_its_receipt_by_name() {
     let mut net = unpack("0.6.0", "jobs");

@@ -102,6 +102,19 @@ fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_further_join_if_nothing_
     assert_eq!(doomed.run("balance 7").done()["balance"], 1010);
 }
 
+/// A known issue: the chain that stands is the same as if the loss had undone a cancellation.
+#[test]
+#[should_panic(expected = "may have undone its cancellation")]
+fn a_deal_that_nobody_has_cancelled_can_be_joined_after_a_loss() {
+    let mut doomed = Doomed::start();
+    doomed.net.folder.write("net.csv", "account,net\n6,-10\n7,10\n");
+    doomed.run("deal make deal --from net.csv --expires-in 900").done();
+    doomed.back_up(&doomed.run("deal join deal --account 6").done()["height"]);
+    doomed.await_height(&doomed.run("transfer --from 8 --to 9 --amount 1").done()["height"]);
+    doomed.recover(&ALL);
+    doomed.run("deal join deal --account 7").done();
+}
+
 /// Account 6 joins a deal by which it pays 10 to account 7, and cancels it. A loss then undoes the cancellation.
 fn reopened_deal(doomed: &mut Doomed) -> Deal {
     let parties = [(6, -10), (7, 10)].map(|(account, net)| Party { account: AccountId(account), net });
@@ -159,15 +172,20 @@ fn an_issuer_that_comes_after_the_loss_lets_nobody_join_a_reopened_deal() {
     assert!(joined.unwrap_err().to_string().contains("may have undone its cancellation"));
 }
 
-#[test]
-fn a_payer_in_a_paused_currency_stops_no_other_payer_of_its_file() {
+/// After a loss that has paused only the dollar, since only that has an issuer. Gives two accounts, the second with 50 dollars.
+fn pause_the_dollar() -> (Doomed, [serde_json::Value; 2]) {
     let mut doomed = Doomed::start();
-    // Only the dollar has an issuer, so only it is paused.
     let issuer = doomed.run("currency now --code USD --issuer 0").done()["account"].take();
     let dollars = doomed.run("currency now --code USD --issuer 1").done()["account"].take();
     doomed.back_up(&doomed.run(&format!("issue --issuer {dollars} --to {dollars} --amount 50 --name a")).done()["height"]);
     doomed.await_height(&doomed.run("transfer --from 8 --to 9 --amount 1").done()["height"]);
     doomed.recover(&ALL);
+    (doomed, [issuer, dollars])
+}
+
+#[test]
+fn a_payer_in_a_paused_currency_stops_no_other_payer_of_its_file() {
+    let (doomed, [issuer, dollars]) = pause_the_dollar();
     let submit = |payer| {
         let rows = format!("from,to,amount\n{dollars},{issuer},5\n{payer},20,7\n");
         doomed.net.folder.write(&format!("{payer}.csv"), &rows);
@@ -181,4 +199,15 @@ fn a_payer_in_a_paused_currency_stops_no_other_payer_of_its_file() {
     doomed.run("currency resume USD").done();
     assert_eq!(submit(6).done()["repeats"], 1);
     assert_eq!(doomed.run(&format!("balance {issuer}")).done()["balance"], 5);
+}
+
+/// A known issue: the file has paid its other line, so a second one with the same payer must not pay under its name.
+#[test]
+#[should_panic(expected = "a list with other contents has been started")]
+fn a_pause_leaves_the_name_free_at_a_payer_whose_file_has_another_currency_too() {
+    let (doomed, [issuer, dollars]) = pause_the_dollar();
+    doomed.net.folder.write("wages.csv", &format!("from,to,amount\n{dollars},{issuer},5\n6,20,7\n"));
+    assert_eq!(doomed.run("submit wages.csv --name wages --results results.csv").json["settled"], 1);
+    doomed.run("currency resume USD").done();
+    doomed.run(&format!("transfer --from {dollars} --to {issuer} --amount 6 --name wages")).done();
 }

@@ -1,12 +1,13 @@
 //! Retries and reruns whose first try stands in a block that every validator has pruned.
 
 use std::process::Stdio;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 
 use crate::fixture::{Folder, Net, PATIENCE};
+use crate::raw_reruns::{issues_in_time, name_an_issuer_after};
 use crate::{OPENING, balance, new_key};
 
 fn pruning_net(version: FormatVersion) -> Net {
@@ -125,6 +126,16 @@ fn a_customers_pruned_transfer_from_before_version_4_leaves_its_name_to_the_issu
     issued.done();
 }
 
+/// A known issue. The search takes ten times as long, so a fast machine cannot pass by chance.
+#[test]
+#[should_panic(expected = "the search outlasts the timeout")]
+fn an_issuer_that_is_named_before_version_4_in_a_pruned_block_issues_within_its_timeout() {
+    let Net { folder, processes: _running } = &pruning_net(FormatVersion::V3);
+    let issuer = name_an_issuer_after(folder, 8);
+    prune(folder);
+    assert!(issues_in_time(folder, issuer, Duration::from_secs(1)), "the search outlasts the timeout");
+}
+
 /// A known issue. A program sent the first half of `wages` under release 0.3.0, as one submission with two payers.
 #[test]
 #[should_panic(expected = "Those lines of the file are")]
@@ -147,4 +158,26 @@ fn a_pruned_refusal_that_an_old_release_may_have_paid_is_not_called_refused() {
     folder.run("receipt --from 3 --name invoice").fails(4, "may have paid the name later");
     let new = folder.run("receipt --from 0 --name new");
     assert!(new.exit == 1 && new.json["status"].is_string(), "{new:?}");
+}
+
+/// A known issue: the name has the same record as if it had never been paid.
+#[test]
+#[should_panic(expected = "may have paid the name later")]
+fn a_pruned_name_that_an_old_release_has_refused_at_first_has_its_true_result() {
+    let Net { folder, processes: _running } = &start_pruning(Net::unpack_of("0.4.0", "further"));
+    folder.run("transfer --from 0 --to 2 --amount 1 --name imported").done();
+    prune(folder);
+    assert_eq!(folder.run("receipt --from 3 --name invoice").done()["status"], "settled");
+}
+
+/// A known issue: nothing shows any more that the reference was not `0004711`.
+#[test]
+#[should_panic(expected = "add --checked-references")]
+fn a_pruned_refusal_is_retried_with_the_number_that_was_its_reference() {
+    let Net { folder, processes: _running } = &pruning_net(FormatVersion::V4);
+    folder.write("rent.csv", "from,to,amount,reference\n1,99999,5,4711\n");
+    assert_eq!(folder.run("submit rent.csv --name rent --results results.csv").json["refused"], 1);
+    folder.write("mended.csv", &folder.read("results.csv").replace(",99999,", ",20,"));
+    prune(folder);
+    folder.run("submit mended.csv --only-refused").done();
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use switchyard_client::{Cause, Client, Error, Job, Keys};
 use switchyard_types::*;
 
-use crate::fixture::{Net, PATIENCE};
+use crate::fixture::{Folder, Net, PATIENCE};
 use crate::{OPENING, balance};
 
 fn line(operation: Operation, from: u32) -> Line {
@@ -81,18 +81,19 @@ fn issue_again(net: Net, meanwhile: impl FnOnce(&Net)) {
     assert_eq!(balance(&net.folder, 20), OPENING + 100, "one name has issued twice");
 }
 
-/// Whether a list that issues is paid within twice its `timeout`, if its issuer was named after two million accounts were opened.
-fn issues_in_time(version: FormatVersion, timeout: Duration, meanwhile: &[&str]) -> bool {
-    let Net { folder, processes: _running } = &Net::in_version(version, 4, OPENING);
-    meanwhile.iter().for_each(|line| _ = folder.run(line).done());
+/// Gives so many `orders` that each open 65,536 accounts, and then names an issuer.
+pub fn name_an_issuer_after(folder: &Folder, orders: u32) -> u64 {
     let key = crate::new_key(folder, "own.key");
-    for (order, member) in (0..32).zip((0..4).cycle()) {
+    for (order, member) in (0..orders).zip((0..4).cycle()) {
         folder
             .run(&format!("account open --member {member} --count 65536 --name {order} --public-key {key}"))
             .done();
     }
-    let issuer =
-        folder.run("currency now --code EUR --issuer 1 --existing-money").done()["account"].as_u64().unwrap();
+    folder.run("currency now --code EUR --issuer 1 --existing-money").done()["account"].as_u64().unwrap()
+}
+
+/// Whether a list that issues is paid within twice its `timeout`.
+pub fn issues_in_time(folder: &Folder, issuer: u64, timeout: Duration) -> bool {
     folder.with_client(async |client, keys| {
         let (client, list) =
             (client.with_timeout(timeout), Job::new("funding", [line(Operation::Issue, issuer as u32)]));
@@ -105,18 +106,27 @@ fn issues_in_time(version: FormatVersion, timeout: Duration, meanwhile: &[&str])
 
 #[test]
 fn an_issuer_that_is_named_in_version_4_searches_no_accounts_that_were_opened_since_the_one_before() {
-    let meanwhile = ["currency now --code EUR --issuer 0 --existing-money", "upgrade now --to 4"];
-    assert!(issues_in_time(FormatVersion::V3, PATIENCE / 2, &meanwhile));
+    let Net { folder, processes: _running } = &Net::in_version(FormatVersion::V3, 4, OPENING);
+    folder.run("currency now --code EUR --issuer 0 --existing-money").done();
+    folder.run("upgrade now --to 4").done();
+    assert!(issues_in_time(folder, name_an_issuer_after(folder, 32), PATIENCE / 2));
 }
 
-/// A known issue. The search takes minutes, so a fast machine cannot pass by chance.
+/// A search of all the accounts takes minutes.
 #[test]
-#[should_panic(expected = "the search outlasts the timeout")]
-fn an_issuer_that_is_named_before_version_4_issues_within_its_timeout() {
-    assert!(
-        issues_in_time(FormatVersion::V3, Duration::from_secs(2), &[]),
-        "the search outlasts the timeout"
-    );
+fn an_issuer_that_is_named_before_version_4_finds_the_former_ones_among_millions_of_accounts() {
+    let Net { folder, processes: _running } = &Net::in_version(FormatVersion::V3, 4, OPENING);
+    for name in ["first", "second"] {
+        folder.run("currency now --code EUR --issuer 0 --existing-money").done();
+        folder.run(&format!("issue --to 20 --amount 100 --name {name}")).done();
+    }
+    let issuer = name_an_issuer_after(folder, 32);
+    assert!(issues_in_time(folder, issuer, PATIENCE / 4), "the search outlasts the timeout");
+    for name in ["first", "second"] {
+        folder
+            .run(&format!("issue --issuer {issuer} --to 20 --amount 100 --name {name}"))
+            .fails(1, "was the issuer");
+    }
 }
 
 #[test]

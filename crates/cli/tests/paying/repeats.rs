@@ -85,3 +85,51 @@ fn a_payee_that_has_the_placing_line_hears_how_a_forgotten_hold_has_ended() {
         assert!(matches!(never_placed, Err(Error::UnknownHold { .. })), "{never_placed:?}");
     });
 }
+
+/// A party that is out of names sends its lines so.
+#[test]
+fn the_end_of_a_deal_whose_lines_had_no_names_is_found_once_the_ledger_has_forgotten_it() {
+    let mut calendar = Calendar::start(None);
+    let parties = [(1, 0), (2, -5), (3, 5)].map(|(party, net)| Party { account: AccountId(party), net });
+    let until = now() + calendar.ahead + DAY / 48;
+    let deals = [0, 1, 2, 3, 4].map(|nonce| Deal { nonce: [nonce; 16], until, parties: parties.into() });
+    let [settled, cancelled, unjoined, expired, _ignored] = &deals;
+    let join = |deal: &Deal, party, debit| {
+        Line::new(Operation::Join(deal.clone().into()), transfer(party, party, debit))
+    };
+    let cancel = |deal: &Deal| Line::new(Operation::Cancel(deal.clone().into()), transfer(3, 3, 0));
+    let joins = [(settled, 1, 0), (cancelled, 1, 0), (expired, 2, 5), (settled, 2, 5), (settled, 3, 0)];
+    let lines = joins
+        .map(|(deal, party, debit)| join(deal, party, debit))
+        .into_iter()
+        .chain([cancelled, unjoined].map(cancel));
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    with_client(&calendar.net, None, async |client, keys| {
+        client.latest_header().await.unwrap();
+        for line in lines {
+            let action = Action::Lines(vec![line]);
+            let sent = client.pay_unnamed(&keys, client.terms(), &action, &[], |_| Ok(())).await.unwrap();
+            assert!(sent.outcomes()[0].is_success());
+        }
+    });
+    for _ in 0..2 {
+        calendar.pass(DAY / 24);
+        calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    }
+    for only in [None, Some(ValidatorId(1))] {
+        with_client(&calendar.net, only, async |client, keys| {
+            let mut states = Vec::new();
+            for deal in &deals {
+                states.push(match client.deal(deal).await {
+                    Err(Error::UnknownHold { .. }) => None,
+                    status => Some(status.unwrap().state),
+                });
+            }
+            use DealState::*;
+            assert_eq!(states, [Some(Settled), Some(Cancelled), Some(Cancelled), Some(Expired), None]);
+            let again = client.join_deal(&keys, settled, AccountId(2)).await.unwrap();
+            assert!(again.outcome == Outcome::Settled && again.repeat, "{again:?}");
+        });
+    }
+    assert_eq!(calendar.balance(3), crate::calendar::OPENING + 5);
+}

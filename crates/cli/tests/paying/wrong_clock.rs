@@ -6,7 +6,7 @@ use serde_json::Value;
 use switchyard_client::{Client, Error, Network, Options};
 use switchyard_types::*;
 
-use crate::calendar::{Calendar, DAY};
+use crate::calendar::{Calendar, DAY, OPENING};
 use crate::fixture::{Net, Ran};
 
 const SIGN: &str = "account freeze 4 --member 0 --valid-hours 1 --sign-to order.json";
@@ -67,4 +67,84 @@ fn a_fast_clock_stores_no_signing_of_an_unnamed_payment() {
             client.pay_unnamed(&keys, client.terms(), &action, &[], |_| panic!("it stores a signing")).await;
         assert!(matches!(&paid, Err(Error::Unavailable { detail }) if detail.contains("clock")), "{paid:?}");
     });
+}
+
+#[test]
+fn a_validator_that_is_down_does_not_hide_that_the_clocks_differ() {
+    let calendar = &mut Calendar::start(None);
+    calendar.net.processes.kill(ValidatorId(3));
+    // It is asked last in some runs only.
+    for seconds in [-3600, 3600].repeat(8) {
+        run_off(calendar, seconds, "hold place --from 8 --to 9 --amount 5 --expires-in 20").fails(3, "clock");
+    }
+}
+
+#[test]
+fn status_calls_no_network_stalled_for_the_callers_clock() {
+    let calendar = &mut Calendar::start(None);
+    for seconds in [-3600, 3600] {
+        let status = run_off(calendar, seconds, "status");
+        assert!(status.exit == 3 && status.json["state"] == "clocks_differ", "{status:?}");
+    }
+}
+
+/// The validators keep to the earliest time, which is the caller's, but make only empty blocks by it.
+#[test]
+fn status_fails_if_the_validators_clocks_are_so_far_apart_that_the_callers_transfers_wait() {
+    let calendar = &mut Calendar::start(None);
+    calendar.net.processes.kill_all();
+    let right = calendar.ahead;
+    for (validator, days) in (0..4).zip(0..) {
+        calendar.ahead = right + days * DAY;
+        calendar.start_one(ValidatorId(validator));
+    }
+    calendar.ahead = right;
+    calendar.await_answer("status", |ran| ran.json["voters"] == 4);
+    assert_ne!(calendar.run("transfer --from 8 --to 9 --amount 1 --timeout 2").exit, 0);
+    let status = calendar.run("status");
+    assert_eq!(status.exit, 3, "{}", status.json["explanation"]);
+}
+
+/// Sends the `line` from a machine whose clock is as fast as it may be.
+fn try_early(calendar: &Calendar, line: Line) -> Outcome {
+    calendar.run("transfer --from 6 --to 7 --amount 1").done();
+    calendar.net.folder.with_client(async |client, keys| {
+        let id =
+            SubmissionId::new(client.latest_header().await.unwrap().time + limits::ID_EARLY_MAX, &[1; 10]);
+        let signed = client.sign_with_id(id, client.terms(), &*keys, None, Action::Lines(vec![line])).await;
+        client.submit(&signed.unwrap(), None).await.unwrap().outcomes()[0]
+    })
+}
+
+fn transfer(from: u32, to: u32, amount: u64) -> Transfer {
+    Transfer { from: AccountId(from), to: AccountId(to), amount, reference: String::new() }
+}
+
+#[test]
+fn an_accept_from_a_slow_machine_follows_a_refused_one_from_a_fast_machine() {
+    let calendar = &mut Calendar::start(None);
+    let placed = calendar.run("hold place --from 8 --to 9 --amount 5 --expires-in 900").done();
+    let hold = placed["hold"].as_str().unwrap().parse().unwrap();
+    calendar.run("account freeze 9 --member 1").done();
+    let accept = Line::new(Operation::Accept { hold, held: 5 }, transfer(8, 9, 5));
+    assert_eq!(try_early(calendar, accept), Outcome::Frozen);
+    calendar.run("account unfreeze 9 --member 1").done();
+    assert_eq!(run_off(calendar, -10, &format!("hold accept {hold}")).done()["repeat"], false);
+}
+
+#[test]
+fn a_join_follows_a_refused_one_from_a_fast_machine() {
+    let (calendar, debt) = (&Calendar::start(None), OPENING + 1);
+    let parties = [(1, -1), (2, 1)]
+        .map(|(party, sign)| Party { account: AccountId(party), net: sign * i128::from(debt) });
+    let until = switchyard_client::now() + calendar.ahead + DAY;
+    let deal = Deal { nonce: [0; 16], until, parties: parties.into() };
+    let join = Line::new(Operation::Join(deal.clone().into()), transfer(1, 1, debt));
+    assert_eq!(try_early(calendar, join), Outcome::InsufficientFunds);
+    calendar.run("transfer --from 3 --to 1 --amount 1").done();
+    let joined = calendar
+        .net
+        .folder
+        .with_client(async |client, keys| client.join_deal(&*keys, &deal, AccountId(1)).await);
+    assert_eq!(joined.unwrap().outcome, Outcome::Held);
 }

@@ -3,15 +3,21 @@
 //! A name counts in one account, and each motion that names an issuer opens a new one. From version 4 on, the ledger notes
 //! such names by currency too, and each issuer's predecessor. Earlier names must be sought. An issuer of that time is the
 //! founding one, or an account that was opened after the genesis and no later than the last issuer of that time.
+//! While the blocks are held, the members' motions show just which.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::Cause;
 use switchyard_types::*;
 
 use super::{LineResult, refused_label};
 use crate::{Client, Error};
+
+/// The names of so many accounts are read about as quickly as the motions are found.
+const FEW_ACCOUNTS: u32 = 1 << 16;
+const READS_AT_ONCE: usize = 16;
 
 fn issuers_in(action: &Action) -> BTreeSet<AccountId> {
     action.lines().filter(LineRef::changes_supply).map(LineRef::actor).collect()
@@ -83,7 +89,7 @@ impl Client {
             let Some(issuer) = currency.issuer.filter(|issuer| issuers.contains(issuer)) else { continue };
             let Some(last) = self.last_unnoted_issuer(issuer).await? else { continue };
             let founder = genesis.currencies.get(number).and_then(|currency| currency.issuer);
-            let later = (genesis.account_count()..=last.0).map(AccountId).filter(|its| *its != issuer);
+            let later = self.possible_issuers(last).await.into_iter().filter(|its| *its != issuer);
             let accounts = Vec::from_iter(founder.into_iter().chain(later));
             let scopes = Vec::from_iter(accounts.iter().copied().map(Scope::Account));
             for (former, state) in accounts.into_iter().zip(self.name_states(label, None, &scopes).await?) {
@@ -95,6 +101,47 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Among these accounts are all that a motion has made an issuer, up to the `last`.
+    async fn possible_issuers(&self, last: AccountId) -> Vec<AccountId> {
+        let first = self.network().genesis.account_count();
+        if last.0.saturating_sub(first) > FEW_ACCOUNTS
+            // One that is frozen, and may hold what the others have pruned, must not use up the timeout.
+            && !matches!(self.hasty().header(Height(1)).await, Err(Error::Pruned { .. } | Error::MaybePruned { .. }))
+            && let Ok(named) = Box::pin(self.named_issuers()).await
+            && named.contains(&last)
+        {
+            return named;
+        }
+        (first..=last.0).map(AccountId).collect()
+    }
+
+    /// Headers count the motions so far, so halving the chain leads to each block that has carried one.
+    async fn named_issuers(&self) -> Result<Vec<AccountId>, Error> {
+        let newest = self.latest_header().await?;
+        let mut counts = BTreeMap::from([(0, 0), (newest.height.0, newest.motions)]);
+        let carriers = loop {
+            let steps =
+                counts.iter().zip(counts.iter().skip(1)).filter(|((_, before), (_, after))| before != after);
+            let spans = Vec::from_iter(steps.map(|((before, _), (after, _))| (*before, *after)));
+            let wide = spans.iter().filter(|(before, after)| before + 1 < *after);
+            let middles =
+                Vec::from_iter(wide.map(|(before, after)| self.header(Height(before.midpoint(*after)))));
+            if middles.is_empty() {
+                break Vec::from_iter(spans.into_iter().map(|(_, height)| self.block(Height(height))));
+            }
+            let found: Vec<_> = stream::iter(middles).buffered(READS_AT_ONCE).try_collect().await?;
+            counts.extend(found.into_iter().map(|(header, _)| (header.height.0, header.motions)));
+        };
+        let blocks: Vec<_> = stream::iter(carriers).buffered(READS_AT_ONCE).try_collect().await?;
+        let issuer = |entry: &Entry| match (&entry.submission.content.action, &entry.outcomes[..]) {
+            (Action::Member { order: MemberOrder::SetCurrency(_), .. }, &[Outcome::Opened(issuer)]) => {
+                Some(issuer)
+            }
+            _ => None,
+        };
+        Ok(blocks.iter().flat_map(|its| &its.block.entries).filter_map(issuer).collect())
     }
 
     /// Among `issuer` and those before it, the last that was named before version 4.

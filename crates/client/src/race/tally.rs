@@ -213,6 +213,17 @@ impl Tally {
         }
     }
 
+    /// The newest with the reason for which most are out of reach, since a few may be down whatever keeps this client from the rest.
+    fn typical_failure(&self) -> Option<&(ValidatorId, Setback)> {
+        let mut counts = foldhash::HashMap::<&str, usize>::default();
+        self.setbacks.iter().max_by_key(|(_, setback)| match setback {
+            Setback::Unreachable { reason, .. } => {
+                *counts.entry(reason).and_modify(|count| *count += 1).or_insert(1)
+            }
+            _ => 0,
+        })
+    }
+
     /// `silent` is a validator whose answer is still outstanding.
     pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
         let name = |source| self.name(source);
@@ -222,7 +233,7 @@ impl Tally {
         let mut detail = spoken
             .map(describe)
             .or(silent.map(|source| format!("{} has not answered", name(source))))
-            .or(self.setbacks.last().map(describe))
+            .or_else(|| self.typical_failure().map(describe))
             .unwrap_or_else(|| "the validators' answers differ".into());
         match (self.answered.len() + self.refusers().count(), self.witnesses) {
             (0, _) => {}
@@ -241,6 +252,11 @@ impl Tally {
         }
         let believed = if self.sole_source { 1 } else { self.witnesses };
         let lies = self.setbacks.iter().filter(|(_, setback)| matches!(setback, Setback::Lie { .. }));
+        let mut clocks =
+            self.setbacks.iter().filter(|(_, setback)| matches!(setback, Setback::OtherTime { .. }));
+        if let Some(clock) = clocks.nth(believed - 1) {
+            return Error::Unavailable { detail: describe(clock) };
+        }
         match (self.saying(Cause::Pruned).nth(believed - 1), self.saying(Cause::Behind).next()) {
             (Some(pruner), _) => self.pruned(describe(pruner)),
             (_, Some(laggard)) => Error::Behind { detail: describe(laggard) },

@@ -98,6 +98,9 @@ pub struct EngineStatus {
     /// No submission gets a block, since too few members' clocks agree on whether a deadline has passed.
     #[serde(default)]
     pub awaits_clocks: bool,
+    /// Too few clocks bear out `network_time`, so only a payer whose clock shows `wall_time` can get a block.
+    #[serde(default)]
+    pub doubts_time: bool,
     /// The engine's terms of the buffer cap, by owner.
     pub buffered_bytes: Vec<(String, usize)>,
     /// Every validator, this one included.

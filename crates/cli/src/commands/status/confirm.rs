@@ -5,28 +5,30 @@ use std::time::Duration;
 use switchyard_client::{Client, Overview};
 use switchyard_engine::EngineStatus;
 
-use super::{View, votes};
+use super::{State, View, votes};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Why a transfer from this machine could not settle, although `viewer` sees nothing wrong.
-pub async fn obstacle(client: &Client, viewer: &View, views: &[&View]) -> Option<String> {
+pub async fn obstacle(client: &Client, viewer: &View, views: &[&View]) -> Option<(State, String)> {
     let validator = viewer.validator;
     let client = client.surveying(validator).with_timeout(PATIENCE);
     if views.iter().filter(|view| votes(view)).count() < viewer.engine.quorum
         && let Err(error) = client.latest_header().await
     {
-        return Some(format!(
-            "validator {validator} counts a quorum, but cannot prove that one is up: {error}"
-        ));
+        let cause =
+            format!("validator {validator} counts a quorum, but cannot prove that one is up: {error}");
+        return Some((State::Stalled, cause));
     }
     // The view may have aged while other validators were awaited.
     let aged = wrong_clocks(&viewer.engine)?;
-    View::of(&client, validator).await.map_or(Some(aged), |view| wrong_clocks(&view.engine))
+    let cause = View::of(&client, validator).await.map_or(Some(aged), |view| wrong_clocks(&view.engine))?;
+    Some((State::ClocksDiffer, cause))
 }
 
 fn wrong_clocks(view: &EngineStatus) -> Option<String> {
-    let seconds = Overview::clock_gap(view.network_time, view.wall_time)?.as_secs();
+    let usable = if view.doubts_time { view.wall_time } else { view.network_time };
+    let seconds = Overview::clock_gap(usable, view.wall_time)?.as_secs();
     Some(format!(
         "the validators' clocks and this machine's differ by {seconds} s, so no transfer from here can settle: \
          set whichever are wrong"

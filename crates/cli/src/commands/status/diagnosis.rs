@@ -21,6 +21,8 @@ pub enum State {
     Stalled,
     /// The viewer is recovering or catching up, and a quorum may well be at work without it.
     Behind,
+    /// The validators would take no transfer from this machine. Nothing here shows whose clocks are wrong.
+    ClocksDiffer,
 }
 
 #[derive(Debug, Serialize)]
@@ -195,6 +197,7 @@ pub fn sample_status() -> EngineStatus {
         network_time: Timestamp(0),
         wall_time: Timestamp(0),
         awaits_clocks: false,
+        doubts_time: false,
         buffered_bytes: Vec::new(),
         peers: Vec::new(),
         evidence: Vec::new(),

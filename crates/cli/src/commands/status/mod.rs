@@ -121,12 +121,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let exit = match status.diagnosis.state {
         State::Idle | State::Settling => match confirm::obstacle(&client, viewer, &views).await {
             Some(obstacle) => {
-                (status.diagnosis.state, status.diagnosis.explanation) = (State::Stalled, obstacle);
+                (status.diagnosis.state, status.diagnosis.explanation) = obstacle;
                 Exit::NotNow
             }
             None => Exit::Done,
         },
-        State::Stalled | State::Behind => Exit::NotNow,
+        State::Stalled | State::Behind | State::ClocksDiffer => Exit::NotNow,
     };
     Ok(Report::new(text::render(&status), status).exit(exit))
 }

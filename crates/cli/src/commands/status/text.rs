@@ -15,6 +15,7 @@ pub fn render(status: &Status) -> String {
         State::Settling => "settling",
         State::Stalled => "STALLED",
         State::Behind => "behind",
+        State::ClocksDiffer => "CLOCKS DIFFER",
     };
     let model = match status.model {
         FaultModel::Crash => "survives crashes only",

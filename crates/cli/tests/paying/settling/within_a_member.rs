@@ -41,13 +41,15 @@ fn a_members_statement_has_the_notice_of_a_hold_between_its_accounts() {
 }
 
 #[test]
-#[should_panic(expected = "an opened account has no notice")]
-fn a_members_feed_has_a_notice_for_each_opened_account() {
+fn a_members_notice_of_opened_accounts_names_them_all_and_each_has_its_own() {
     let (banks, key) = (Banks::start(), switchyard_types::SecretKey::from_seed(&[7; 32]).public_key());
     banks
         .run(&format!("account open --member 1 --count 2 --currency USD --name a --public-key {key}"))
         .done();
-    let [_, feed] = rows(&banks);
-    assert_eq!(feed[0], "notice 200");
-    assert_eq!(feed[1..], ["notice 201"], "an opened account has no notice");
+    assert_eq!(rows(&banks), [["notice 200"]; 2]);
+    assert_eq!(
+        fields(&banks.statement("--member 1")["rows"][0], "operation from to"),
+        "open_accounts 200 201"
+    );
+    assert_eq!([200, 201].map(|account| banks.rows(account)), [["notice open_accounts 0"]; 2]);
 }

@@ -1,0 +1,18 @@
+# `status` missed a stall of the clocks, and reported one that was none
+
+**Found by** a model that tested the adapter, and by the model that had made `status` [compare the clocks](status-that-was-green-too-soon.md).
+
+**How it showed.** Four validators started with clocks that were 0, 1, 2 and 3 days fast. No transfer from a machine with the right time settled, and `status` there exited with 0.
+And on a machine whose own clock was wrong, it called a sound network `stalled`.
+
+**Cause.** Validators that start among such clocks keep to the earliest, and make only empty blocks by it until a payer bears out the median. Each of those blocks counted as progress, and their time agreed with the caller's clock.
+The false stall came from giving one state to everything that stops a transfer from this machine.
+
+**Fix.** A validator's status now says whether it doubts the time of its blocks. If it does, `status` compares this machine's clock with the median alone.
+A difference of clocks has a state of its own, `clocks_differ`, since nothing shows whose clocks are wrong. The exit status is still 3.
+
+**Rejected.** Such a validator still calls itself ready. The same doubt arises if only a minority's clocks are slow, and the first payer with the right time then ends it. An unready validator would be kept from that payer.
+
+**Tests.** `status_fails_if_the_validators_clocks_are_so_far_apart_that_the_callers_transfers_wait` and `status_calls_no_network_stalled_for_the_callers_clock` failed without the fixes.
+
+**Cost.** Scripts meet one more state. A validator of release 0.7.0 does not say whether it doubts.
