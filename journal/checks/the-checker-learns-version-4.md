@@ -8,7 +8,7 @@ It read the product's code where the manual points to it for formats, and to set
 Thirteen long runs judged 264,702 answers to clients under all four protocols, through 33 losses, on one crowded machine. Two had 19 validators, two a liar, and three began under 0.7.0.
 Ten ran a build from before the last fixes of 0.8.0. None showed a fork, a double payment, a wrong balance or a lost receipt.
 
-One renewed receipt had 61 KB. A validator had caught up on an empty disk during a recovery, and stored 252 blocks as one commit. Twenty further catch-ups did not repeat that, and its cause is unknown.
+One renewed receipt had 61 KB. A validator had caught up on an empty disk during a recovery, and stored 252 blocks as one commit. Twenty further catch-ups did not repeat that. [The likely cause](../bugs/a-wiped-validator-gave-a-receipt-of-61-kb.md) was found later.
 P15 does not cover such a block, and [the fix for long commits](../bugs/receipts-swelled-after-a-catch-up.md) gives up on slow peers. So the checker now calls this `SLOW`.
 
 ## The short run

@@ -26,6 +26,7 @@ impl Core {
         proposals: Vec<Proposal>,
         certificate: Option<Certificate>,
     ) {
+        let stretch_end = certificate.as_ref().and(proposals.last()).map(|last| (last.id(), last.sequence));
         if let Some(certificate) = certificate
             .filter(|quorum| self.is_guided_by(from) && self.afford(from, 0, std::slice::from_ref(quorum)))
         {
@@ -40,7 +41,7 @@ impl Core {
                         self.chain.stirred = true;
                         return self.fetcher.wake(self.now, ms(0));
                     }
-                    self.on_shown_certificate(from, certificate, !proposals.is_empty());
+                    self.on_shown_certificate(from, certificate);
                 }
                 Err(error) => return self.peers.convict(self.now, from, &error),
             }
@@ -50,17 +51,20 @@ impl Core {
                 self.accept_proposal(proposal);
             }
         }
+        // Its own certificate may have been passed over, and a handoff's have made it final.
+        if let Some((id, end)) = stretch_end
+            && self.chain.tree.get(id).is_some_and(|node| node.is_final())
+        {
+            self.fetcher.waypoints.note_stretch(from, end);
+            self.await_waypoints();
+        }
     }
 
-    fn on_shown_certificate(&mut self, from: ValidatorId, certificate: Verified<Quorum>, ends_stretch: bool) {
+    fn on_shown_certificate(&mut self, from: ValidatorId, certificate: Verified<Quorum>) {
         let (seal, epoch) = (certificate.statement, self.epoch_number());
         let is_ahead = self.chain.tree.is_ahead_in_window(seal.slot.sequence);
         if !self.have_keys_lapsed() || is_ahead && self.corroborate((from, Shown::Stretch), epoch, &seal) {
             self.on_certificate(certificate);
-            if ends_stretch && is_ahead {
-                self.fetcher.waypoints.note_stretch(from, seal.slot.sequence);
-                self.await_waypoints();
-            }
         }
     }
 

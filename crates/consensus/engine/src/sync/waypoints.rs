@@ -3,6 +3,8 @@
 //! A stretch comes with one certificate, and every receipt of its blocks would carry all the headers up to that. So the
 //! commit waits while a peer is asked for those in between. Whatever the peers do, it goes on after a few tries.
 
+use std::time::Duration;
+
 use switchyard_types::*;
 
 use super::fetcher::Fetching;
@@ -14,6 +16,8 @@ use crate::wire::{Message, Request, WAYPOINT_SPACING, waypoints_max};
 /// A commit of so many proposals is not worth a request.
 const SHORT_COMMIT_MAX: u64 = 3 * WAYPOINT_SPACING;
 const TRIES_MAX: usize = 3;
+/// A request may wait behind those for batches, or at a crowded machine. So if nobody is left to ask, a late answer gets so long.
+const LATENESS_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Waypoints {
@@ -21,10 +25,11 @@ pub struct Waypoints {
     fetched: Option<(Sequence, ValidatorId)>,
     /// Up to here the commits are as short as they will get.
     settled: Sequence,
-    asked: Option<Asked>,
+    /// Each counts as a try until its answer has been judged.
+    asked: Vec<Asked>,
     /// Those whose answers fell short, since all that was fetched was last settled.
     tried: ValidatorSet,
-    /// Those whose last answer fell short. They are asked last.
+    /// Those whose last answer fell short, or was late. They are asked last.
     poor: ValidatorSet,
 }
 
@@ -32,8 +37,9 @@ struct Asked {
     peer: ValidatorId,
     /// An answer that settles less than this falls short.
     expected: Sequence,
-    /// None once it has answered.
-    until: Option<Time>,
+    /// Another is asked then.
+    until: Time,
+    has_answered: bool,
 }
 
 impl Waypoints {
@@ -47,7 +53,9 @@ impl Waypoints {
 
     /// False if `peer` owes no answer.
     pub fn take_answer(&mut self, peer: ValidatorId) -> bool {
-        self.asked.as_mut().is_some_and(|asked| asked.peer == peer && asked.until.take().is_some())
+        self.asked
+            .iter_mut()
+            .any(|asked| asked.peer == peer && !std::mem::replace(&mut asked.has_answered, true))
     }
 
     /// The sequence after which commits must wait, if any.
@@ -71,32 +79,48 @@ impl Waypoints {
         while let Some(after) = self.unsettled(chain)
             && let Some((end, sender)) = self.fetched
         {
-            if let Some(asked) = self.asked.take_if(|asked| asked.until.is_none_or(|until| now >= until)) {
-                self.poor.remove(asked.peer);
-                if after < asked.expected {
-                    self.tried.insert(asked.peer);
-                    self.poor.insert(asked.peer);
-                }
-            }
-            if self.asked.is_some() || chain.room_for_waypoints() < most && after > chain.position().sequence
+            self.judge_answers(now, after);
+            if self.asked.iter().any(|asked| now < asked.until)
+                || chain.room_for_waypoints() < most && after > chain.position().sequence
             {
                 return;
             }
-            let may_help =
-                |peer: &ValidatorId| speaks_8(context.peers[*peer].wire) && !self.tried.contains(*peer);
-            let holders = context.reached(after.next()).filter(may_help);
+            let spent: ValidatorSet =
+                self.asked.iter().map(|asked| asked.peer).chain(self.tried.iter()).collect();
+            let may_help = |peer: &ValidatorId| speaks_8(context.peers[*peer].wire) && !spent.contains(*peer);
+            // A waypoint leads nowhere new, so the sender will do even while no peer counts as live, or as a guide.
+            let holders = context.reached(after.next()).chain([sender]).filter(may_help);
+            let may_yet_help = |asked: &Asked| after < asked.expected && now < asked.until + LATENESS_MAX;
             match holders.min_by_key(|&peer| (self.poor.contains(peer), peer < sender, peer)) {
-                Some(peer) if self.tried.len() < TRIES_MAX => {
+                Some(peer) if spent.len() < TRIES_MAX => {
                     let request = Request::Waypoints { epoch: chain.position().epoch, after, before: end };
                     context.outbox.send_to(peer, &Message::Request(request));
                     let expected = end.min(Sequence(after.0 + most as u64 * WAYPOINT_SPACING));
-                    self.asked = Some(Asked { peer, expected, until: Some(now + patience(context.peers)) });
+                    let until = now + patience(context.peers);
+                    self.asked.push(Asked { peer, expected, until, has_answered: false });
                 }
+                _ if self.asked.iter().any(may_yet_help) => return,
                 _ => {
                     self.settled = chain.next_certified_after(after).unwrap_or(end);
-                    self.tried = ValidatorSet::default();
+                    (self.tried, self.asked) = Default::default();
                 }
             }
         }
+    }
+
+    /// The commits are short up to `settled`.
+    fn judge_answers(&mut self, now: Time, settled: Sequence) {
+        self.asked.retain(|&Asked { peer, expected, until, has_answered }| {
+            let falls_short = has_answered && settled < expected;
+            if falls_short {
+                self.tried.insert(peer);
+            }
+            if falls_short || now >= until {
+                self.poor.insert(peer);
+            } else if has_answered {
+                self.poor.remove(peer);
+            }
+            !has_answered
+        });
     }
 }

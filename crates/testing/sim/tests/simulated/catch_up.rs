@@ -122,6 +122,57 @@ fn a_laggard_keeps_a_certificate_for_every_few_blocks_whatever_its_near_peer_sen
     }
 }
 
+/// Machine 3 is down, and has missed so many `blocks`.
+fn with_laggard(blocks: u64) -> Cluster {
+    let mut cluster = quiet(lean("pbft", 4));
+    cluster.kill(3);
+    cluster.set_load(Some(millis(5)));
+    cluster.expect("it is far behind", seconds(60), |cluster| cluster.newest().height > Height(blocks));
+    cluster.set_load(None);
+    cluster
+}
+
+#[track_caller]
+fn expect_short_commits(cluster: &mut Cluster) {
+    let newest = cluster.newest().height;
+    cluster.expect("it catches up", seconds(30), |cluster| cluster.height(3) >= Some(newest));
+    let lengths = cluster.history(3).commits_from(Height(1)).map(|commit| commit.unwrap().steps.len());
+    let longest = lengths.max().unwrap();
+    assert!(longest <= 12, "one commit has {longest} steps");
+}
+
+/// The handoff's certificate makes the stretch final before the present members have borne out the stretch's own.
+#[test]
+fn a_new_machine_keeps_a_certificate_for_every_few_blocks_of_replaced_keys() {
+    let mut cluster = with_laggard(100);
+    cluster.restart(3);
+    cluster.expect_voting(&[3], SOON);
+    (0..3).for_each(|machine| crate::old_keys::replace_key(&mut cluster, machine));
+    cluster.wipe_data(3);
+    cluster.impose(Rule::between(&[3], &[0, 1, 2], Effect::Delay(millis(40))));
+    cluster.restart(3);
+    cluster.give(3, Input::Proved(cluster.witness.chain.epochs().clone().into()));
+    expect_short_commits(&mut cluster);
+}
+
+#[test]
+fn a_laggard_keeps_a_certificate_for_every_few_blocks_although_its_requests_take_longer_than_its_pings() {
+    let mut cluster = with_laggard(300);
+    cluster.impose(Rule::one_way(&[3], &[0, 1, 2], Effect::Delay(millis(800))).only(&[Topic::Other]));
+    cluster.restart(3);
+    expect_short_commits(&mut cluster);
+}
+
+/// A known issue. Catching up matters more than short receipts.
+#[test]
+#[should_panic(expected = "one commit has")]
+fn known_bug_a_laggard_stores_long_commits_if_no_peer_gives_it_further_certificates() {
+    let mut cluster = with_laggard(300);
+    cluster.machines[3].release.wire.newest = 7;
+    cluster.restart(3);
+    expect_short_commits(&mut cluster);
+}
+
 #[test]
 fn a_peer_of_wire_version_7_is_asked_for_nothing_newer() {
     let mut cluster = quiet(lean("pbft", 4));

@@ -1,0 +1,21 @@
+# A wiped validator gave a receipt of 61 KB
+
+**Found by** a model that [ran the checker](../checks/the-checker-learns-version-4.md) on real processes, once.
+
+**How it showed.** A validator had caught up on an empty disk during a recovery, and had stored 252 blocks as one commit. A renewed receipt for one of them had 61 KB.
+
+**Cause.** A laggard asked for [certificates within a stretch](receipts-swelled-after-a-catch-up.md) only if it had taken that stretch's own certificate. After a change of keys it takes none until present members have borne it out.
+But it may already hold the certificate of the epoch's handoff, which makes the last stretch final by its hashes. That stretch then became one commit.
+The simulator showed this for every seed tried, once the peers were 20 ms away: 179 to 187 blocks in one commit. With near peers the members' word mostly comes first, which would explain why twenty further catch-ups on one machine did not repeat it.
+The original run's logs are gone, so nothing proves that it had this cause.
+
+Reading the code showed two more ways to a long commit. The laggard gave up after three peers had each been silent for about 100 ms, and dropped their late answers. It also gave up at once in any moment at which no peer counted as live, or as a guide.
+
+**Fix.** The laggard asks for those certificates whenever a stretch is final, whatever has made it so. It waits up to 2 s for late answers once nobody is left to ask, and it can always ask the stretch's sender.
+
+**Tests.** `a_new_machine_keeps_a_certificate_for_every_few_blocks_of_replaced_keys` stored 187 blocks as one commit without the fix. `a_laggard_keeps_a_certificate_for_every_few_blocks_although_its_requests_take_longer_than_its_pings` stored 44.
+The case without a live peer has no test of its own.
+
+**Cost.** If three peers in a row stay silent, a catch-up pauses for 2 s. They are asked last from then on.
+
+**What is left.** The commits stay long if those three are slower still, lie, or run 0.7.0, since catching up matters more than short receipts. `known_bug_a_laggard_stores_long_commits_if_no_peer_gives_it_further_certificates` shows that. Commits that are stored already stay as they are.
