@@ -14,4 +14,7 @@
 
 **Cost.** While clients ask about pending ids, a validator reads each new commit once more, and keeps four bytes for each entry of the last minute. A search for an id that no block holds reads every commit with ids of that time.
 
-**What is left.** A validator whose history had a gap in the last minute called such an id pending until [a later fix](a-gap-passed-for-pending.md). An archive still answers `unknown` for an accept that is asked for by its payer, where validators name the account to ask by. No fix was tried, and `known_bug_an_archive_does_not_tell_a_holds_payer_where_to_find_its_accept` shows it.
+**What is left.** A validator whose history had a gap in the last minute called such an id pending until [a later fix](a-gap-passed-for-pending.md).
+
+**The archive** answered `unknown` for an accept that its payer asked for, since it looked only for the asker's own ids. If it has none, it now looks for an entry with that id in which the asker has a part, and gives the validators' error.
+`an_archive_tells_a_holds_payer_where_to_find_its_accept` was the expected failure. A search that finds nothing now reads the id's minute of blocks twice.

@@ -10,6 +10,14 @@ use crate::{Cause, Refusal};
 
 const TRAILER: &str = "switchyard-refusal-bin";
 
+/// The detail of the refusal for an account that asks by the id of a submission which its `owner` has signed.
+pub fn ask_by(owner: impl fmt::Display, height: impl fmt::Display) -> String {
+    format!(
+        "block {height} holds a line of this account under that id, but the id belongs to whoever has signed the first line: \
+         ask by account {owner}"
+    )
+}
+
 impl Cause {
     /// The name that commands print, such as `not_found`.
     pub fn name(self) -> String {

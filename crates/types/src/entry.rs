@@ -31,6 +31,16 @@ impl Entry {
         leaves.push(&self.submission, &encode(&self.submission), self.index, &self.outcomes);
         leaves.into_tree().root()
     }
+
+    /// Whether `account` acts in some line of it, or pays in one. Anybody can name any payer in an answer, so a refused one
+    /// counts only if the ledger has found its hold.
+    pub fn gives_part_to(&self, account: Scope) -> bool {
+        self.submission.content.lines().zip(&self.outcomes).any(|(line, outcome)| {
+            Scope::Account(line.actor()) == account
+                || !matches!(outcome, Outcome::UnknownHold | Outcome::LinkedFailed)
+                    && Scope::Account(line.transfer.from) == account
+        })
+    }
 }
 
 /// Makes a block's tree from the parts of its entries, which it hashes many at once.

@@ -47,16 +47,6 @@ pub(crate) fn releases(step: &Step) -> impl Iterator<Item = ((Scope, SubmissionI
     })
 }
 
-/// Whether `account` acts in some line of the entry, or pays in one. Anybody can name any payer in an answer, so a refused one
-/// counts only if the ledger has found its hold.
-fn has_part_in(entry: &Entry, account: Scope) -> bool {
-    entry.submission.content.lines().zip(&entry.outcomes).any(|(line, outcome)| {
-        Scope::Account(line.actor()) == account
-            || !matches!(outcome, Outcome::UnknownHold | Outcome::LinkedFailed)
-                && Scope::Account(line.transfer.from) == account
-    })
-}
-
 /// What a commit stores of its steps' ids.
 pub(crate) struct Keys {
     pub range: KeyRange,
@@ -126,7 +116,7 @@ impl History {
             step.blocks().into_iter().find_map(|Block { header, entries }| {
                 let found = entries
                     .iter()
-                    .find(|its| its.submission.content.id == id && has_part_in(its, account))?;
+                    .find(|its| its.submission.content.id == id && its.gives_part_to(account))?;
                 scope = found.submission.content.scope();
                 Some(header.height)
             })

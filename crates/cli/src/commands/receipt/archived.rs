@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use switchyard_client::{NameFamily, NamePart};
+use switchyard_client::{Cause, Error, NameFamily, NamePart};
 use switchyard_ledger::{NameReader, Wanted};
 use switchyard_replica::AnyLedger;
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
@@ -14,7 +14,16 @@ use crate::offline::Offline;
 pub fn by_id(offline: &Offline, scope: Scope, id: SubmissionId) -> Result<Receipt, Failure> {
     let opens = Timestamp(id.time().0.saturating_sub(ID_EARLY_MAX.as_micros() as u64));
     let heights = offline.archive.heights_around(opens..=id.time() + ID_LATE_MAX)?;
-    find(offline, heights, scope, &Lookup::Id(id))
+    let is_own = |entry: &Entry| entry.submission.content.is_found_by(scope, &Lookup::Id(id));
+    if let Some(receipt) = find(offline, heights.clone(), is_own)? {
+        return Ok(receipt);
+    }
+    // Another account picks its own ids, so its entry must not pass for the answer.
+    let is_shared = |entry: &Entry| entry.submission.content.id == id && entry.gives_part_to(scope);
+    let Inclusion { height, entry, .. } =
+        find(offline, heights, is_shared)?.ok_or_else(|| unknown(offline))?.inclusion;
+    let Scope::Account(owner) = entry.submission.content.scope() else { return Err(unknown(offline)) };
+    Err(Error::Refused { cause: Cause::Malformed, detail: switchyard_api::ask_by(owner, height) }.into())
 }
 
 /// The receipt of the payer's submission number `part`, and the name's family.
@@ -40,7 +49,8 @@ pub fn by_name(
     }
     let NamePart { first, lookup } =
         family.parts().into_iter().nth(part as usize).ok_or_else(|| unknown(offline))?;
-    Ok((find(offline, first.height..=first.height, scope, &lookup)?, family))
+    let is_it = |entry: &Entry| entry.submission.content.is_found_by(scope, &lookup);
+    Ok((find(offline, first.height..=first.height, is_it)?.ok_or_else(|| unknown(offline))?, family))
 }
 
 fn family_in(ledger: AnyLedger, scope: Scope, label: &str, part: u32) -> Option<NameFamily> {
@@ -55,20 +65,18 @@ fn family_in(ledger: AnyLedger, scope: Scope, label: &str, part: u32) -> Option<
 fn find(
     offline: &Offline,
     heights: RangeInclusive<Height>,
-    scope: Scope,
-    lookup: &Lookup,
-) -> Result<Receipt, Failure> {
+    is_it: impl Fn(&Entry) -> bool + Sync,
+) -> Result<Option<Receipt>, Failure> {
     let archive = &offline.archive;
     let prove = |commit: &Commit, mut block: Block| {
-        let position =
-            block.entries.iter().position(|entry| entry.submission.content.is_found_by(scope, lookup))?;
+        let position = block.entries.iter().position(&is_it)?;
         let (height, path) = (block.header.height, block.tree().path(position as u32));
         let entry = block.entries.swap_remove(position);
         Some((commit.finality(height)?, Inclusion { height, position: position as u32, entry, path }))
     };
-    let (finality, inclusion) = archive.find(heights, prove)?.ok_or_else(|| unknown(offline))?;
+    let Some((finality, inclusion)) = archive.find(heights, prove)? else { return Ok(None) };
     let finality = archive.tie(finality)?.into_inner();
-    Ok(offline.pedigree(finality.headers[0].epoch).receipt(finality, inclusion))
+    Ok(Some(offline.pedigree(finality.headers[0].epoch).receipt(finality, inclusion)))
 }
 
 pub fn unknown(offline: &Offline) -> Failure {

@@ -436,10 +436,8 @@ fn it_goes_on_while_one_member_comes_and_another_goes() {
     newcomer.await_metric("observer_height", |height| height >= number(&paid["height"]) as f64);
 }
 
-/// A known issue. The validators name the account to ask by.
 #[test]
-#[should_panic(expected = "the archive does not know the accept")]
-fn known_bug_an_archive_does_not_tell_a_holds_payer_where_to_find_its_accept() {
+fn an_archive_tells_a_holds_payer_where_to_find_its_accept() {
     let Net { folder, processes: _running } = &Net::of(1, 1000);
     let mut archiver = Observer::ready(folder, "--dir archiver --archive vault");
     folder.run("currency now --code EUR --issuer 0 --existing-money").done();
@@ -449,5 +447,9 @@ fn known_bug_an_archive_does_not_tell_a_holds_payer_where_to_find_its_accept() {
     let id = accept["id"].as_str().unwrap();
     let ask = |account| folder.run(&format!("receipt --from {account} --id {id} --archive vault"));
     ask(3).done();
-    assert_ne!(ask(2).json["error"], "unknown", "the archive does not know the accept");
+    let (archived, live) = (ask(2), folder.run(&format!("receipt --from 2 --id {id}")));
+    assert_ne!(archived.json["error"], "unknown", "the archive does not know the accept");
+    assert_eq!((archived.exit, &archived.json["error"]), (live.exit, &live.json["error"]));
+    archived.fails(1, "ask by account 3");
+    assert_eq!(ask(4).json["error"], "unknown");
 }

@@ -146,9 +146,5 @@ fn search_window(
 /// Another account picks its own ids, and could give an accept the id of its payer's own submission. So that entry must not
 /// pass for the answer.
 fn ask_by(context: &Context, owner: AccountId, height: Height) -> Refusal {
-    let detail = format!(
-        "block {height} holds a line of this account under that id, but the id belongs to whoever has signed the first line: \
-         ask by account {owner}"
-    );
-    context.refusal(Cause::Malformed, detail)
+    context.refusal(Cause::Malformed, switchyard_api::ask_by(owner, height))
 }
