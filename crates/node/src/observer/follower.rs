@@ -13,6 +13,7 @@ use rand::seq::SliceRandom;
 use switchyard_api::{Cause, Refusal, Span, checked_by_client};
 use switchyard_engine::{Halt, LedgerJob, REPLAY_BLOCKS_MAX};
 use switchyard_gateway::Gateway;
+use switchyard_replica::SnapshotPace;
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -33,6 +34,7 @@ const ROUND_MIN: Duration = Duration::from_millis(500);
 /// Each has a thread, and holds one commit.
 const CHECKS_AT_ONCE_MAX: usize = 8;
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
+const SNAPSHOT_POLL: Duration = Duration::from_millis(10);
 /// An archive that has failed is left alone this many times as long as that and a round took.
 const ARCHIVE_REST: u32 = 10;
 /// How often it asks for a snapshot, since the last download may have failed.
@@ -72,6 +74,7 @@ pub(super) struct Follower<'a> {
     gateway: &'a Gateway,
     reached: &'a watch::Sender<Reached>,
     executions: mpsc::UnboundedReceiver<Arc<Execution>>,
+    snapshots: SnapshotPace,
     /// The epochs that lie ahead, as far as any source has proved them. They rule out what a recovery has given up.
     known: EpochChain,
     /// The sources that have failed since the last commit, and those of them that have pruned what follows it.
@@ -92,6 +95,7 @@ impl<'a> Follower<'a> {
         gateway: &'a Gateway,
         reached: &'a watch::Sender<Reached>,
         executions: mpsc::UnboundedReceiver<Arc<Execution>>,
+        snapshots: SnapshotPace,
         stands_still: bool,
     ) -> Self {
         let (known, [upkeep_due, reminder_due, archive_due]) =
@@ -103,6 +107,7 @@ impl<'a> Follower<'a> {
             gateway,
             reached,
             executions,
+            snapshots,
             known,
             failed,
             pruned,
@@ -268,6 +273,11 @@ impl<'a> Follower<'a> {
         }
         while self.workers.is_log_overwhelmed(0) {
             sleep(UPKEEP_INTERVAL).await;
+        }
+        while !self.snapshots.admits(&commit) {
+            // The snapshot waits for the log's sync.
+            self.upkeep();
+            sleep(SNAPSHOT_POLL).await;
         }
         // The source's executions are mostly its own word, so none of them is kept.
         for Step { proposal, batches, .. } in &commit.steps {

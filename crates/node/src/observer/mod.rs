@@ -18,6 +18,7 @@ mod lookout;
 mod options;
 mod post;
 mod relay;
+mod reserve;
 
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -37,6 +38,7 @@ pub use self::archived::whole_genesis;
 use self::courier::Courier;
 use self::follower::Follower;
 pub use self::options::{Options, tls_files};
+use self::reserve::Reserve;
 use crate::archive::{Archivist, Write};
 use crate::descriptors::Connections;
 use crate::folder::Tenancy;
@@ -101,6 +103,7 @@ struct Observer {
     progress: Arc<Progress>,
     archive: Option<Store>,
     writes_archive: bool,
+    reserve: Reserve,
 }
 
 /// Runs an observer until SIGTERM, SIGINT or a failure. It logs to standard error.
@@ -149,9 +152,11 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
     let settings = config.settings(&founding.genesis);
     crate::archive::make_room(archive.as_ref(), &tenancy.disks, &founding.genesis, &settings)?;
     switchyard_replica::make_room(&tenancy.disks, &founding.genesis, &settings)?;
+    let written = archive.as_ref().filter(|_| options.writes_archive);
+    let reserve = Reserve::lend(written, &tenancy.disks, &founding.genesis, &settings)?;
     tenancy.write_pid_file()?;
     let observer = Observer::new(config, founding.genesis.clone(), client.with_timeout(SOURCE_WAIT_MAX))?;
-    let observer = Observer { archive, writes_archive: options.writes_archive, ..observer };
+    let observer = Observer { archive, writes_archive: options.writes_archive, reserve, ..observer };
     let Observer { config, genesis, monitor, .. } = &observer;
     let (api, http, version) = (config.listen.api, config.listen.http, env!("CARGO_PKG_VERSION"));
     tracing::info!(network = %genesis.id(), name = genesis.name, %api, %http, version, "starting an observer");
@@ -189,6 +194,7 @@ impl Observer {
             progress,
             archive: None,
             writes_archive: false,
+            reserve: Reserve::default(),
         })
     }
 
@@ -206,12 +212,21 @@ impl Observer {
         let reached = watch::Sender::new(Reached { epochs, tip });
         // No epochs are noted in it, so it is never saved, and a validator that inherits the folder vouches for nothing.
         let memory = Arc::new(Memory::open(disks, &self.genesis)?);
+        self.reserve.take_back(disks);
         let (gateway, questions) = self.start_gateway(reader.clone(), memory.clone())?;
         let (post, executions) = post::Post::new();
         let storage = Storage { executor, writer, reader: reader.clone(), chores, memory: memory.clone() };
         let workers = Workers::start(&self.genesis, 0, storage, post.mailbox.clone(), self.monitor.clone())?;
         let archivist = self.archivist(&reader, &memory).map(Archivist::start).transpose()?;
-        let follower = Follower::new(self, &workers, &gateway, &reached, executions, standstill.is_some());
+        let follower = Follower::new(
+            self,
+            &workers,
+            &gateway,
+            &reached,
+            executions,
+            reader.snapshot_pace(),
+            standstill.is_some(),
+        );
         let mut ending = tokio::select! {
             ending = post.run(self, &workers, signals.defer()) => ending,
             halt = follower.run() => Err(halt.into()),

@@ -50,9 +50,10 @@ pub use portable::{Export, NamePage, NameShelf, Offer, SnapshotPart, SnapshotSou
 pub use reader::Reader;
 pub use serve::Served;
 pub use settings::Settings;
+pub use snapshot::SnapshotPace;
 pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_store::{
-    Base, Disks, History, MARK_FILE, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError,
+    Base, Disks, History, MARK_FILE, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, has_room,
     is_medium_error, set_up,
 };
 pub use writer::Writer;

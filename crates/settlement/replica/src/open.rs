@@ -207,6 +207,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         history: history.cached(),
         last_before_hole: blocked.as_ref().map(|tip| tip.anchor.id),
         catalog: catalog.clone(),
+        pace: executor.trigger.pace(),
     };
     let download = Download::new(&reader, recovered.epochs.clone(), settings);
     let bookmark = Bookmark::open(&disks.data, "scrubbed-names", &origins.network)?;

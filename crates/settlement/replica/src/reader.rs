@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use crate::archive::Archive;
 use crate::snapshot::Catalog;
-use crate::{Activity, AnyLedger, Deputy, FoundingFile};
+use crate::{Activity, AnyLedger, Deputy, FoundingFile, SnapshotPace};
 
 /// How many accounts are read before the executor gets the ledger back.
 const ACCOUNTS_PER_LOCK: usize = 256;
@@ -26,11 +26,17 @@ pub struct Reader {
     pub(crate) archive: Arc<Archive>,
     pub(crate) activity: Arc<Activity>,
     pub(crate) catalog: Arc<Catalog>,
+    pub(crate) pace: SnapshotPace,
 }
 
 impl Reader {
     pub fn history(&self) -> &History {
         &self.history
+    }
+
+    /// For whoever gives this replica its commits.
+    pub fn snapshot_pace(&self) -> SnapshotPace {
+        self.pace.clone()
     }
 
     pub fn activity(&self) -> &Activity {

@@ -23,6 +23,8 @@ const TRANSFER_BYTES: u64 = 512;
 const HASTE: u32 = 10;
 /// More would keep the other chores waiting.
 const PIECES_PER_STEP_MAX: u32 = 1000;
+/// A [`SnapshotPace`] lets the log grow by about so many segments while one snapshot is written.
+const SEGMENTS_AHEAD_MAX: u64 = 8;
 const DRAFT: &str = "snapshot.draft";
 
 /// Passes a snapshot from the executor's thread to that of the chores, one at a time.
@@ -35,7 +37,37 @@ enum Baton {
         taken: Box<(Snapshot<AnyLedger>, Manifest)>,
         is_overdue: bool,
     },
-    Writing,
+    Writing {
+        is_awaited: bool,
+    },
+}
+
+/// Keeps a quick catch-up from filling the disk with blocks before a snapshot is written, behind which they could be pruned.
+/// There would then be no room for that snapshot. A replica that does not prune is never held up.
+#[derive(Clone)]
+pub struct SnapshotPace {
+    baton: Arc<Mutex<Baton>>,
+    bytes_max: Option<u64>,
+    /// It has none at first, since earlier processes may have outrun the snapshot of this one's replay.
+    bytes_left: u64,
+}
+
+impl SnapshotPace {
+    /// Whether `commit` may be stored now. If not, the snapshot is written as fast as it can be.
+    pub fn admits(&mut self, commit: &Commit) -> bool {
+        let Some(bytes_max) = self.bytes_max else { return true };
+        match &mut *self.baton.lock() {
+            Baton::Free => self.bytes_left = bytes_max,
+            Baton::Taken { .. } if self.bytes_left == 0 => return false,
+            Baton::Writing { is_awaited } if self.bytes_left == 0 => {
+                *is_awaited = true;
+                return false;
+            }
+            _ => {}
+        }
+        self.bytes_left = self.bytes_left.saturating_sub(bytes_of(commit));
+        true
+    }
 }
 
 /// The executor's half.
@@ -69,7 +101,7 @@ impl Trigger {
     /// Does nothing while the last one is still being written.
     pub fn take(&mut self, commit: &Commit, ledger: &RwLock<AnyLedger>) {
         let mut baton = self.baton.lock();
-        if !matches!(*baton, Baton::Writing)
+        if !matches!(*baton, Baton::Writing { .. })
             && let Some(proof) = TipProof::of(commit)
             && let Some(snapshot) = ledger.read().snapshot()
         {
@@ -81,6 +113,12 @@ impl Trigger {
         }
     }
 
+    pub fn pace(&self) -> SnapshotPace {
+        let Settings { retain, segment_bytes, .. } = self.settings;
+        let bytes_max = retain.map(|_| SEGMENTS_AHEAD_MAX * u64::from(segment_bytes));
+        SnapshotPace { baton: self.baton.clone(), bytes_max, bytes_left: 0 }
+    }
+
     pub fn taker(&self, catalog: Arc<Catalog>) -> Taker {
         Taker { baton: self.baton.clone(), catalog, job: None }
     }
@@ -89,8 +127,15 @@ impl Trigger {
 /// Its transfers, or more if it takes more room on disk than they would. So junk and empty blocks lead to
 /// snapshots too, and with them to pruning.
 fn weight(commit: &Commit) -> u64 {
-    let bytes = borsh::object_length(commit).expect("counting cannot fail") as u64;
-    commit.headers().map(|header| u64::from(header.transfers)).sum::<u64>().max(bytes / TRANSFER_BYTES)
+    commit
+        .headers()
+        .map(|header| u64::from(header.transfers))
+        .sum::<u64>()
+        .max(bytes_of(commit) / TRANSFER_BYTES)
+}
+
+fn bytes_of(commit: &Commit) -> u64 {
+    borsh::object_length(commit).expect("counting cannot fail") as u64
 }
 
 fn turn_at(settings: &Settings, time: Timestamp) -> u64 {
@@ -129,9 +174,11 @@ impl Taker {
         let span = settings.snapshot_period / GROUPS;
         let elapsed = STEP_INTERVAL.max(now - std::mem::replace(&mut job.last_step, now));
         let share = (f64::from(job.snapshot.piece_count) * elapsed.div_duration_f64(span)).ceil() as u32;
-        let count = (share.clamp(1, job.snapshot.piece_count) * job.haste)
-            .min(job.pieces_left)
-            .min(PIECES_PER_STEP_MAX);
+        let count = match *self.baton.lock() {
+            Baton::Writing { is_awaited: true } => job.pieces_left,
+            _ => job.pieces_left.min(share.clamp(1, job.snapshot.piece_count) * job.haste),
+        };
+        let count = count.min(PIECES_PER_STEP_MAX);
         let first = job.snapshot.piece_count - job.pieces_left;
         let pieces = std::iter::from_fn(|| job.snapshot.next_piece(&|read| read(&ledger.read())));
         for (number, piece) in (first..).zip(pieces.take(count as usize)) {
@@ -153,7 +200,7 @@ impl Taker {
     fn begin(&mut self, now: Time) -> Result<(), StoreError> {
         let mut baton = self.baton.lock();
         let Baton::Taken { taken, is_overdue } = std::mem::take(&mut *baton) else { return Ok(()) };
-        *baton = Baton::Writing;
+        *baton = Baton::Writing { is_awaited: false };
         drop(baton);
         let (snapshot, manifest) = *taken;
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;

@@ -7,7 +7,7 @@ use switchyard_replica::*;
 use switchyard_store::Disk;
 use switchyard_types::*;
 
-use crate::chain::{Chain, PROTOCOLS};
+use crate::chain::{Chain, PROTOCOLS, Turn};
 use crate::machine::*;
 
 /// The second piece of a snapshot.
@@ -121,6 +121,36 @@ fn starts_that_fail_on_a_full_disk_add_running_time_until_its_blocks_may_be_prun
         machine.start().unwrap().history().oldest() > Height(1)
     });
     assert_eq!(has_pruned, [false, false, true]);
+}
+
+#[test]
+fn a_quick_catch_up_that_keeps_the_pace_leaves_snapshots_behind_which_a_full_disk_is_pruned() {
+    let chain = Chain::new(4, 200);
+    let settings = Settings { awaits_archive: true, segment_bytes: 1 << 10, ..PRUNING };
+    let machine = Machine::new(&chain, settings);
+    let mut process = machine.start().unwrap();
+    let mut pace = process.replica.reader.snapshot_pace();
+    // The chores get no time of their own.
+    for turn in &chain.turns {
+        while matches!(turn, Turn::Commit(commit) if !pace.admits(commit)) {
+            process
+                .replica
+                .writer
+                .append(&[], Some(0))
+                .and_then(|()| process.replica.writer.finish())
+                .unwrap();
+            process.do_chores().unwrap();
+        }
+        process.take_turn().unwrap();
+    }
+    drop(process);
+    machine.data.remove("spare").unwrap();
+    let used = machine.data.used();
+    machine.data.set_capacity(Some(used));
+    let disks = machine.disks();
+    age_on_full_disk(&disks, &chain.genesis, &settings, |lacking| lacking).unwrap();
+    make_room_behind_archive(&disks, &chain.genesis, &settings, |_, _| true).unwrap();
+    assert!(machine.start().unwrap().history().oldest() > Height(1));
 }
 
 /// A known issue. The archive has every block, but the log is pruned only as far as the older of two snapshots.
