@@ -25,7 +25,7 @@ Archivers now store their objects in order and end each after 500 blocks, so tha
 **Its cost.** Each command reads every list of handoffs, and lists names for each stretch of blocks. Every block that is read is proved, even if it is only replayed. Until the standing chain has passed the undone one, each command downloads what a loss has undone.
 An object that claims a later format is passed over with a warning, unless a quorum has signed that claim.
 
-**What is left.** Archivers still go on from the newest entry, so a false one stops them, and `known_bug_one_added_entry_stops_the_archivers` shows that. Passing over it would not end the matter, since whoever may add objects can also take the name of the next one.
+**What is left.** Archivers still go on from the newest entry, so a false one stops them, and `known_bug_one_added_entry_stops_the_archivers` shows that. It stops pruning too, as `known_bug_one_added_entry_stops_pruning` shows. Passing over it would not end the matter, since whoever may add objects can also take the name of the next one.
 The library for object stores fails a whole list for one name that it cannot take, such as one with a control character. A run on real processes showed that. Folders are now listed without it, and `a_file_with_an_odd_name_stops_no_reader` tests that.
 For a bucket the cure is a list of our own or a change in that library, and neither is built. `known_bug_one_odd_name_makes_a_bucket_unreadable` shows it.
 In a bucket, only `recover` looks for a last object of release 0.7.0 that begins over 900 blocks before the end which the index claims. For other commands that would take up to a hundred lists.

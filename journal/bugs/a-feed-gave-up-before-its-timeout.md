@@ -11,3 +11,5 @@
 **Test.** `a_quiet_feed_outlasts_a_stall_that_is_shorter_than_its_timeout`. It was seen to fail without the fix.
 
 **Cost.** A feed whose source is cut off can take a quarter of its timeout longer to say so.
+
+**What is left.** A feed still stops if no more validators tell it of a stall than can lie. It hears the same if it is cut off with those, and waiting on would [hide that cut](a-cut-off-validator-passed-for-idle.md). `known_bug_a_feed_stops_in_a_stall_of_which_few_can_tell` shows it.

@@ -12,3 +12,4 @@ An existing archive goes on without one, since it may be about to hold the last 
 **Test.** `a_chain_that_was_given_up_begins_no_archive_even_where_no_validator_answers` failed with the fix taken out.
 
 **Cost.** No archive can be begun while the network is stalled. A new observer archives nothing until it has caught up with the newest recovery.
+The validators that are absent in a stall may have taken part in a recovery, so no answer of the others can replace the proof. `known_bug_a_new_archive_cannot_begin_during_a_stall` shows that cost.

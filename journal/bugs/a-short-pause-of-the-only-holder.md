@@ -27,3 +27,6 @@ A longer wait would only move that moment, and use up the minute that is left fo
 **A suspicion that did not hold.** A model that compared the replaced tests saw `receipt --name` take its whole timeout beside a frozen observer. We ran blocks, receipts, old balances, statements, both feeds and a repeated payment on real processes, with one listed observer frozen.
 Each took under 2 s if one validator or a second observer held the block. A read waits out its timeout only if every other source has pruned the block, so that the frozen one is the only possible holder.
 `one_validator_that_holds_a_block_is_enough_beside_a_frozen_observer` and `one_sound_source_is_enough_whatever_an_observer_does` keep that so.
+
+**The wait stays.** Until the observer answers, a pause looks just like an absence. Any limit below the caller's timeout brings this bug back for a longer pause.
+`known_bug_an_absent_observer_holds_up_a_read_of_a_block_that_it_alone_may_have` and `known_bug_an_absent_observer_holds_up_the_answer_to_a_hold_whose_block_it_alone_may_have` show the wait.

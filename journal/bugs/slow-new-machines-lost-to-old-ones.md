@@ -15,3 +15,6 @@
 **Cost.** A busy client asks each validator one small question every 2.5 s. An idle client's next answer waits for a quorum of replies. Behind a proxy that accepts connections and passes nothing on, a new client waits for 15 s unless it is bound to the validator that it can reach.
 
 **What is left.** A running client can go on with the old chain for five seconds. One that hears no new machine for 15 s goes on until it does, which [cannot be fixed](../decisions/three-limits-that-no-rule-removes.md).
+The five seconds also hold for a retirement and a new key, which `known_bug_a_running_client_misses_a_retirement_or_a_new_key_until_its_next_look` shows.
+The only cure is a look for each answer, so that every call would wait for the most distant validator. Even then the news could come just after that validator's reply.
+`known_bug_a_first_call_with_a_short_timeout_fails_beside_silent_addresses` shows the cost behind a silent proxy. Answering at the timeout would be this bug again for every caller whose timeout is shorter than the pause.

@@ -138,3 +138,16 @@ async fn a_read_that_all_turn_away_does_not_blame_the_clients_line() {
     let error = net.client.block(Height(2)).await.unwrap_err().to_string();
     assert!(!error.contains("Mbit/s"), "{error}");
 }
+
+/// A known issue. The client hears just what it would if it were cut off with two liars, while the others went on.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the feed has stopped")]
+async fn known_bug_a_feed_stops_in_a_stall_of_which_few_can_tell() {
+    tick_while_idle();
+    let net = three_blocks(&[FeignsIdleness; VALIDATORS]);
+    let client = net.client.with_timeout(Duration::from_secs(2));
+    let mut feed = client.feed(HOLDERS[0], Height(4), None, None).await.unwrap();
+    (0..VALIDATORS).for_each(|peer| net.set(peer, if peer < LIARS_MAX { LacksQuorum } else { Down }));
+    let end = tokio::time::timeout(Duration::from_secs(20), feed.next()).await;
+    assert!(!matches!(end, Ok(Err(_))), "the feed has stopped");
+}

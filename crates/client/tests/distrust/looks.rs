@@ -118,6 +118,22 @@ async fn known_bug_a_running_client_misses_a_retirement_or_a_new_key_until_its_n
     assert!(missed == [false; 2], "it has missed {missed:?}");
 }
 
+/// A known issue. The silent ones may be paused machines that know of a recovery.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one validator within reach is not enough")]
+async fn known_bug_a_first_call_with_a_short_timeout_fails_beside_silent_addresses() {
+    tick_while_idle();
+    let net = three_blocks(&[Frozen; 6]);
+    net.let_all_attest();
+    (0..6).for_each(|silent| net.move_away(silent, Duration::from_secs(3600)));
+    let client = net.client.starting_at(ValidatorId(6)).unwrap().with_timeout(Duration::from_secs(5));
+    let end = client.latest_header().await;
+    let has_waited_in_vain =
+        end.as_ref().is_err_and(|error| error.to_string().contains("accept a connection"));
+    assert!(!has_waited_in_vain, "one validator within reach is not enough");
+    end.unwrap();
+}
+
 /// A known issue. The client hears just what it would if one validator were down, and nobody had recovered.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the old machines are believed")]

@@ -84,3 +84,22 @@ fn a_chain_that_was_given_up_begins_no_archive_even_where_no_validator_answers()
     archiver.await_exit().fails(2, "a recovery has given up");
     assert!(!index.exists());
 }
+
+/// A known issue. The archiver hears just what it would if the two absent validators had taken part in a recovery.
+#[test]
+#[should_panic(expected = "no archive is begun")]
+fn known_bug_a_new_archive_cannot_begin_during_a_stall() {
+    let Net { folder, processes } = &mut Net::start(1000);
+    folder.is_miniature = true;
+    let mut observer = Observer::start(folder, "--dir observer");
+    let last = number(&folder.run(PAY).done()["height"]);
+    observer.await_metric("observer_height", |height| height >= last as f64);
+    super::disks::stop(&mut observer);
+    [2, 3].into_iter().for_each(|validator| processes.kill(ValidatorId(validator)));
+    observer.restart_with(folder, " --archive vault");
+    let index = folder.path("vault/index");
+    await_that("it writes or complains", || {
+        index.exists() || observer.metric("archive_failing") == Some(1.0)
+    });
+    assert!(index.exists(), "no archive is begun");
+}

@@ -97,3 +97,21 @@ async fn a_client_with_many_connections_leaves_a_new_follower_a_place() {
     assert_eq!(cause(other.follow_blocks(span()).await), Cause::Busy);
     assert_eq!(cause(validator.api().follow_blocks(span()).await), Cause::Busy);
 }
+
+/// A known issue. Otherwise one client could keep every other out.
+#[tokio::test]
+#[should_panic(expected = "a running stream has been ended")]
+async fn known_bug_a_new_follower_ends_a_running_stream() {
+    let mut validator = Validator::new();
+    let (mut first, mut streams) = (validator.api(), Vec::new());
+    let span = || checked_by_client(Span { from_height: 1, ..Span::default() });
+    for _ in 0..64 {
+        streams.push(first.follow_blocks(span()).await.unwrap().into_inner());
+    }
+    let _late = validator.api().follow_blocks(span()).await;
+    let payment = validator.chain.pay_all(None, vec![transfer(1, 2, 5)]);
+    validator.commit(vec![vec![batch(&[payment])]]).await;
+    for stream in &mut streams {
+        assert!(stream.message().await.is_ok(), "a running stream has been ended");
+    }
+}

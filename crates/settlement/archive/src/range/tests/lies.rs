@@ -317,6 +317,20 @@ fn known_bug_one_added_entry_stops_the_archivers() {
     assert!(Archive::reopen(&store, &genesis(), None).is_ok(), "no archiver can go on");
 }
 
+/// A known issue. A machine that prunes goes by the newest entry too.
+#[test]
+#[should_panic(expected = "no validator can prune")]
+fn known_bug_one_added_entry_stops_pruning() {
+    let (store, entries, _folder) = whole();
+    let read_back = || {
+        let archive = Archive::reopen(&store, &genesis(), None)?.unwrap();
+        archive.require_past(Height(1), &entries[4].end.header, (&Default::default(), &genesis()))
+    };
+    read_back().unwrap();
+    store.create(&name_in(INDEX, 6), "junk".into()).unwrap();
+    assert!(read_back().is_ok(), "no validator can prune");
+}
+
 /// The blocks 3 to 7 are then nowhere.
 fn remove_fills(folder: &TempDir, entries: &[IndexEntry]) {
     fs::remove_dir_all(folder.path().join("fills")).unwrap();
