@@ -234,3 +234,21 @@ async fn known_bug_an_absent_observer_holds_up_the_answer_to_a_hold_whose_block_
     assert!(!matches!(end, Err(Error::MaybePruned { .. })), "the hold cannot be answered");
     end.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_has_just_come_back_carries_a_submission_although_an_observer_is_listed() {
+    tick_while_idle();
+    let net = Fakes::start(&[SettlesAndRefuses(Cause::Expired); VALIDATORS]);
+    net.let_all_attest();
+    // Its port is taken, and refuses connections.
+    let (wall, mut network) = (tokio::net::TcpSocket::new_v4().unwrap(), net.client.network().clone());
+    wall.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    network.observers = vec![wall.local_addr().unwrap().to_string()];
+    network.validators[1..].iter_mut().for_each(|its| its.api = network.observers[0].clone());
+    let (client, payment) = (Client::new(network, Options::default()).unwrap(), net.payment(5, None));
+    net.set(0, Down);
+    client.with_timeout(Duration::from_secs(1)).block(Height(1)).await.unwrap_err();
+    net.set(0, SettlesAndRefuses(Cause::Expired));
+    let end = client.with_timeout(Duration::from_secs(5)).submit(&payment, None).await.unwrap_err();
+    assert!(end.is_refusal(Cause::Expired), "{end}");
+}
