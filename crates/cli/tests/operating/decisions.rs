@@ -47,7 +47,11 @@ fn after_two_new_operator_keys() -> Doomed {
 }
 
 pub fn approved(doomed: &Doomed, file: &str) -> Approved<Decision> {
-    let file: Value = serde_json::from_str(&doomed.net.folder.read(file)).unwrap();
+    approved_in(&doomed.net.folder, file)
+}
+
+fn approved_in(folder: &Folder, file: &str) -> Approved<Decision> {
+    let file: Value = serde_json::from_str(&folder.read(file)).unwrap();
     let approval = |(member, its): (&String, &Value)| {
         (member.parse().unwrap(), serde_json::from_value(its.clone()).unwrap())
     };
@@ -427,6 +431,20 @@ fn a_loss_keeps_a_new_validator_key() {
     await_voters(&doomed);
 }
 
+/// Gives the `decision` to validators 0 and 1 alone.
+fn have_two_seal(
+    folder: &Folder,
+    (runtime, client): (&Runtime, &switchyard_client::Client),
+    decision: &Approved<Decision>,
+) {
+    folder.await_status(|_| {
+        let sealers = [0, 1].map(ValidatorId);
+        sealers.iter().for_each(|its| runtime.block_on(client.recover(*its, decision)).unwrap());
+        let views = runtime.block_on(switchyard_node::survey::survey(client, Duration::from_secs(2)));
+        views.into_iter().flatten().filter(|view| view.engine.frontier.round.is_decided()).count() == 2
+    });
+}
+
 /// Validators 0 and 1 seal a loss that keeps the new key of validator 3. The quorum needs that one once validator 2 has died.
 #[test]
 fn a_half_sealed_loss_is_finished_with_the_old_key_and_followed_up_with_the_new_one() {
@@ -446,12 +464,7 @@ fn a_half_sealed_loss_is_finished_with_the_old_key_and_followed_up_with_the_new_
     let (first, client) = (approved(&doomed, "first.json"), doomed.client(&runtime));
     assert_eq!(first.motion.undone.salvage.validator_keys.len(), 1);
     doomed.net.processes.kill(ValidatorId(2));
-    doomed.net.folder.await_status(|_| {
-        let sealers = [0, 1].map(ValidatorId);
-        sealers.iter().for_each(|its| runtime.block_on(client.recover(*its, &first)).unwrap());
-        let views = runtime.block_on(switchyard_node::survey::survey(&client, Duration::from_secs(2)));
-        views.into_iter().flatten().filter(|view| view.engine.frontier.round.is_decided()).count() == 2
-    });
+    have_two_seal(&doomed.net.folder, (&runtime, &client), &first);
 
     decide(&doomed, "second.json");
     doomed.run("recover submit second.json").fails(3, "validators that the quorum needs: 3");
@@ -461,6 +474,53 @@ fn a_half_sealed_loss_is_finished_with_the_old_key_and_followed_up_with_the_new_
     decide(&doomed, "third.json");
     doomed.run("recover submit third.json").done();
     doomed.pay(2);
+}
+
+/// Validators 0 and 1 have their own disks, and seal a decision without loss. The third that it names has stopped before that,
+/// and is back once the `restarted` are.
+fn after_an_interrupted_recovery(restarted: &[u16]) -> (Net, Ran) {
+    let (mut net, runtime) = (Net::start(10), Runtime::new().unwrap());
+    let paid = net.folder.run("transfer --from 0 --to 1 --amount 3").done();
+    (0..2).for_each(|its| _ = net.folder.run(&format!("balance 1 --validator {its}")).done());
+    (2..4).for_each(|its| net.processes.kill(ValidatorId(its)));
+    fs::remove_dir_all(net.folder.path("validator-2/data")).unwrap();
+    net.processes.start(ValidatorId(2)).unwrap();
+    await_stall_from(&net.folder, &[0, 1, 2], &paid["height"]);
+    net.folder.run("recover propose first.json").done();
+    approve(&net.folder, "recover approve first.json");
+    net.processes.kill(ValidatorId(2));
+    let (first, network) = (
+        approved_in(&net.folder, "first.json"),
+        switchyard_client::Network::load(&net.folder.path("")).unwrap(),
+    );
+    let client =
+        runtime.block_on(async { switchyard_client::Client::new(network, Default::default()).unwrap() });
+    have_two_seal(&net.folder, (&runtime, &client), &first);
+    for &its in restarted {
+        net.processes.kill(ValidatorId(its));
+        net.processes.start(ValidatorId(its)).unwrap();
+    }
+    await_stall_from(&net.folder, &[0, 1, 2], &paid["height"]);
+    let proposed = net.folder.run("recover propose second.json");
+    (net, proposed)
+}
+
+#[test]
+fn the_sealers_of_an_interrupted_recovery_still_have_their_own_disks() {
+    let (net, proposed) = after_an_interrupted_recovery(&[2]);
+    assert_eq!(proposed.done()["own_disks"], json!([0, 1]));
+    approve(&net.folder, "recover approve second.json");
+    net.folder.run("recover submit second.json").done();
+    net.folder.run("transfer --from 0 --to 1 --amount 4").done();
+    assert_eq!(net.folder.run("balance 1").done()["balance"], 17);
+}
+
+/// A known issue. Its log says only that it must not vote, as it does after a lost disk.
+#[test]
+#[should_panic(expected = "the members must accept a loss")]
+fn known_bug_a_sealer_of_an_interrupted_recovery_counts_as_a_lost_disk_once_it_restarts() {
+    let (_net, proposed) = after_an_interrupted_recovery(&[1, 2]);
+    assert_ne!(proposed.json["error"], "may_lose_receipts", "the members must accept a loss");
 }
 
 /// A known issue. Checkers take only the keys of the base's epoch for the seals of a recovery.

@@ -112,6 +112,9 @@ pub struct EngineStatus {
     /// validators' seals lie under its own. Releases up to 0.7.0 do not say.
     #[serde(default)]
     pub sealed_headers: Option<Vec<String>>,
+    /// It follows only because it has sealed a decision without loss, and so still has its own disk.
+    #[serde(default)]
+    pub follows_intact: bool,
     /// The next members, if it has sealed a block that changes them and has seen no certificate for that.
     #[serde(default)]
     pub sealed_members: Option<ValidatorSet>,

@@ -164,6 +164,7 @@ pub fn sample_status() -> EngineStatus {
     EngineStatus {
         sealed_members: None,
         sealed_headers: None,
+        follows_intact: false,
         frontier: Frontier {
             round: Round(0),
             sequence: Sequence(0),

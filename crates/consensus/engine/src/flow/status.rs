@@ -66,6 +66,7 @@ impl Core {
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
             sealed_headers: Some(self.sealed_headers()),
+            follows_intact: self.recovery.follows_intact && self.recovery.amnesia().is_some(),
             sealed_members: self.sealed_members(),
             turn: self.chain.turn_at(self.frontier()),
             start: self.recovery.id,

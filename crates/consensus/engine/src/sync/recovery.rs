@@ -46,6 +46,8 @@ pub struct Recovery {
     /// How old that id was when this engine started.
     earlier_uptime: Duration,
     has_voted: bool,
+    /// It follows only because it has sealed a decision without loss, and so has forgotten nothing.
+    pub follows_intact: bool,
     /// The members want it to take part in a recovery.
     pub is_summoned: bool,
     /// Some client says so, perhaps without their approvals.
@@ -82,6 +84,7 @@ impl Recovery {
             id,
             earlier_uptime,
             has_voted: false,
+            follows_intact: false,
             is_summoned: false,
             is_drafted: false,
             readmitting,
@@ -147,7 +150,7 @@ impl Recovery {
     }
 
     pub fn follow(&mut self, reason: String) {
-        self.state = State::Following(reason);
+        (self.state, self.follows_intact) = (State::Following(reason), false);
     }
 
     /// As at a start whose log reaches that mark.

@@ -64,7 +64,7 @@ impl Findings {
         self.those(|view| match view.engine.phase {
             Phase::Voting => true,
             Phase::Recovering { .. } => self.signers.model == FaultModel::Byzantine,
-            Phase::Following { .. } => false,
+            Phase::Following { .. } => view.engine.follows_intact,
         })
     }
 
@@ -125,7 +125,7 @@ impl Findings {
         Err(failure.with("own_disks", self.own_disks()).with("no_answer", self.silent()))
     }
 
-    /// A validator that says that it has sealed the decision no longer shows whether its disk is its own. Only a
+    /// A validator that says that it has sealed the decision may no longer show whether its disk is its own. Only a
     /// receipt counts against the decision then.
     pub fn require_fit_to_send(&self, decision: &Decision) -> Result<(), Failure> {
         let is_under_way = self.frontiers().iter().any(|its| its.proposal == decision.proposal().id());
