@@ -179,9 +179,15 @@ impl Trail {
         let Some(parting) = self.parting(&standing) else { return Ok(()) };
         if height < parting {
             let Some(last) = last else { return Ok(()) };
-            let (header, _) = client.header(height).await?;
-            if [header.parent, header.hash()].contains(&last) {
+            let is_base = height.next() == parting;
+            if is_base && standing.iter().any(|recovery| recovery.parent == last) {
                 return Ok(());
+            }
+            match client.header(height).await {
+                Ok((header, _)) if [header.parent, header.hash()].contains(&last) => return Ok(()),
+                // It stands all the same if it lies below the blocks that were only sealed.
+                Err(Error::Pruned { .. } | Error::MaybePruned { .. }) if !is_base => {}
+                read => drop(read?),
             }
         }
         let (base, own) = (Height(parting.0 - 1), self.passed().iter().find(|own| own.height == parting));

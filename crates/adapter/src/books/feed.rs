@@ -106,9 +106,10 @@ impl Adapter {
         };
         let fits = match &bookmark {
             None => return Ok(height),
+            _ if bookmark == self.index.bookmark(height)? => return Ok(height),
             _ if height == span.tip.height && bookmark == span.tip.bookmark => return Ok(height),
             _ if height >= span.tip.height => false,
-            Some(given) => match self.client.without_silent_observers().bookmark(height).await {
+            Some(given) => match self.client.without_the_silent().bookmark(height).await {
                 Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => true,
                 standing => standing? == *given,
             },

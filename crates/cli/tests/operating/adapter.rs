@@ -368,6 +368,52 @@ fn restart_all(net: &mut Net, is_pruning: bool) {
     net.folder.await_status(|status| status["voters"] == 4);
 }
 
+fn height_of_recovery(doomed: &Doomed) -> switchyard_types::Height {
+    let recovery = tokio::runtime::Runtime::new().map(|runtime| {
+        let client = doomed.client(&runtime);
+        runtime.block_on(client.latest_header()).unwrap();
+        client.epochs().handoffs().recoveries().next().unwrap().header.height
+    });
+    recovery.unwrap()
+}
+
+/// The `adapter` follows the chain meanwhile.
+fn prune_up_to(recovery: switchyard_types::Height, doomed: &mut Doomed, adapter: &Adapter) {
+    restart_all(&mut doomed.net, true);
+    doomed.net.folder.await_status(|_| {
+        doomed.run(&format!("transfer --from 0 --to 1 --amount 1 --reference {}", "r".repeat(30))).done();
+        adapter.get("/v1/feed?after=now").json(200);
+        let read = |validator| doomed.run(&format!("block {recovery} --validator {validator}"));
+        ALL.into_iter().all(|validator| read(validator).json["error"] == "pruned")
+    });
+    restart_all(&mut doomed.net, false);
+}
+
+#[test]
+fn cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned() {
+    let mut doomed = Doomed::start();
+    let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
+    let adapter = Adapter::start(doomed.net.folder.command(line));
+    let now = || adapter.get("/v1/feed?after=now").json(200)["cursor"].as_str().unwrap().to_string();
+    adapter.pay("first", &rival_order()).json(200);
+    let with_lines = now();
+    doomed.pay(2);
+    let without_lines = now();
+    doomed.back_up(&adapter.pay("kept", &rival_order()).json(200)["height"]);
+    adapter.pay("undone", &rival_order()).json(200);
+    let undone = now();
+    doomed.recover(&ALL);
+    adapter.get("/v1/payments/undone?from=2").fails(404, "not_found");
+    prune_up_to(height_of_recovery(&doomed), &mut doomed, &adapter);
+
+    for mut kept in [with_lines, without_lines] {
+        assert_eq!(adapter.follow(&mut kept).len(), 1);
+    }
+    let given_up = adapter.get(&format!("/v1/feed?after={undone}"));
+    given_up.fails(409, "given_up");
+    assert_eq!(adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(), 0);
+}
+
 #[test]
 fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
     let (doomed, adapter) = keep_a_rivals_line(1, true);
@@ -418,12 +464,7 @@ fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
     let line: String =
         rusqlite::Connection::open(&index).unwrap().query_row(sql, [], |row| row.get(0)).unwrap();
     doomed.recover(&ALL);
-    let recovery = tokio::runtime::Runtime::new().map(|runtime| {
-        let client = doomed.client(&runtime);
-        runtime.block_on(client.latest_header()).unwrap();
-        client.epochs().handoffs().recoveries().next().unwrap().header.height
-    });
-    let recovery = recovery.unwrap();
+    let recovery = height_of_recovery(&doomed);
 
     // The adapter follows the chain while the validators prune it, and then gets the line that release 0.7.0 kept.
     let plant = format!(
@@ -433,14 +474,7 @@ fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
     let adapter = start(&doomed);
     adapter.get("/v1/payments/undone?from=2").fails(404, "not_found");
     if is_pruned {
-        restart_all(&mut doomed.net, true);
-        doomed.net.folder.await_status(|_| {
-            doomed.run(&format!("transfer --from 0 --to 1 --amount 1 --reference {}", "r".repeat(30))).done();
-            adapter.get("/v1/feed?after=now").json(200);
-            let read = |validator| doomed.run(&format!("block {recovery} --validator {validator}"));
-            ALL.into_iter().all(|validator| read(validator).json["error"] == "pruned")
-        });
-        restart_all(&mut doomed.net, false);
+        prune_up_to(recovery, &mut doomed, &adapter);
     }
     drop(adapter);
     rusqlite::Connection::open(&index).unwrap().execute_batch(&plant).unwrap();
