@@ -34,8 +34,9 @@ The script failed once more, on a disk that was full at each start although the 
 - An archiver that prunes keeps two segments in the file `reserve`. Each start takes a few pages for good, which is how the failed attempt had lost the room to open its log. So only a start that can reach the archive gets the reserve, and it gives back what is left once the log is open.
 
 **Tests.** The script is unchanged, and is in `mended/` again. It passed 96 runs of 96, up to 16 at once, at load averages of 150 to 220 on 32 cores. At the old rate, that would happen less than once in a thousand tries.
+Two harsher copies also bore out the cause. One had a disk of 700 KiB, and in the other the archiver was simply off for a while. Each failed two runs of four before the fix, with no room to open the log, and none of four after it.
 `a_quick_catch_up_that_keeps_the_pace_leaves_snapshots_behind_which_a_full_disk_is_pruned` and `only_a_start_that_reaches_the_archive_gets_room_on_a_full_disk` test the two new parts, so they could not be run without them.
 
-**Cost.** The reserve takes 32 MiB. An observer that prunes writes more snapshots while it catches up, and waits for them. We have not measured that at full size. By the code, each wait is a fraction of a second for two million accounts, and some seconds for the largest ledgers.
+**Cost.** The reserve takes 32 MiB. An observer that prunes writes more snapshots while it catches up, and waits for them. With two million accounts and a log of 300 MB, one catch-up on a crowded machine took 30.1 s with pruning and 29.7 s without. That run may never have waited. By the code, a wait is a fraction of a second at that size, and some seconds for the largest ledgers.
 
 **What is left.** A validator keeps no such pace, since its votes must not wait for a snapshot. Other files can also fill a disk that holds only two snapshots. The expected failure above stays for those cases.

@@ -20,6 +20,7 @@ That is open, and `scripts/known-issues/open/feeds_beyond_the_places_end_as_busy
 
 **Turns were tried and undone.** A connection without a place got its own client's oldest, once that had been held for 2 s. A model that tested this saw 18 of 100 feeds end with `busy`, as many as before.
 The first guess was that ousted followers came straight back and used up all turns. With turns spread evenly, 19 of 100 ended. A quiet feed drops its stream after a second and opens a new one at once, so its place never grows old enough,
-and those that wait after `busy` lose the race for it. Turns thus only interrupted long reads. A queue for the places has not been tried.
+and those that wait after `busy` lose the race for it. Turns thus only interrupted long reads. A queue for the places was weighed, and not built. A wait of 2 s would only move the limit to about 190 quiet feeds.
+It would also make a full observer look silent, where its `busy` now sends a feed to another source at once.
 
 **An ended stream** is less than release 0.7.0 gave a program that does not open it again. With a fixed number of places, a newcomer can get one only from a running stream, so this is the price of the fix. `known_bug_a_new_follower_ends_a_running_stream` shows it.

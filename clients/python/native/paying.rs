@@ -141,16 +141,24 @@ async fn first_use(client: &Client, scope: Scope, label: &str) -> Result<Option<
     Ok(client.first_uses(label, &[(scope, 0)]).await?.uses.pop().flatten())
 }
 
+async fn recall_first(client: &Client, scope: Scope, label: &str) -> Result<Option<FirstUse>, Error> {
+    let first = first_use(client, scope, label).await?;
+    // Only a refusal needs the name's whole history, which is unknown until the old names are imported.
+    let kept = first.as_ref().and_then(|first| first.result.as_ref());
+    match kept.is_some_and(|kept| !kept.outcomes().any(Outcome::is_success)) {
+        true => client.recall(scope, label, 0).await,
+        false => Ok(first),
+    }
+}
+
 pub async fn receipt(session: Arc<Session>, scope: Scope, lookup: Lookup) -> Result<Answer, Error> {
     match (session.client.receipt(scope, &lookup).await, lookup) {
         (Ok(receipt), _) => Ok(plain(session.confirmation(receipt, false))),
-        (Err(lack @ (Error::Pruned { .. } | Error::MaybePruned { .. })), Lookup::Line { label, line: 0 }) => {
-            let mut first = first_use(&session.client, scope, &label).await?;
-            // Only a refusal needs the name's whole history, which is unknown until the old names are imported.
-            let kept = first.as_ref().and_then(|first| first.result.as_ref());
-            if kept.is_some_and(|kept| !kept.outcomes().any(Outcome::is_success)) {
-                first = session.client.recall(scope, &label, 0).await?;
-            }
+        (Err(lack @ (Error::Pruned { .. } | Error::MaybePruned { .. })), Lookup::Line { label, line }) => {
+            let first = match line {
+                0 => recall_first(&session.client, scope, &label).await?,
+                _ => session.client.recall_line(scope, &label, line).await?,
+            };
             let first = first.ok_or(lack)?;
             Ok(already_final(first.height, first.result.map(|result| result.outcomes().collect())))
         }

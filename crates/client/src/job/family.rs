@@ -57,6 +57,13 @@ impl NameFamily {
         matches!(self.own, NameState::Closed(_)) && !self.is_claimed && !self.is_retried
     }
 
+    /// How many of the payer's lines this `part` has, if the ledger shows that. Version 1 kept no results, and those of a
+    /// program's old submission may be of further payers' lines too.
+    pub(super) fn lines_in(&self, part: &NamePart) -> Option<usize> {
+        let is_own = self.is_claimed || !matches!(part.lookup, Lookup::Name { .. });
+        part.first.result.as_ref().filter(|_| is_own).map(|kept| kept.outcomes().count())
+    }
+
     /// Its submissions in order, without those of retries.
     pub fn parts(&self) -> Vec<NamePart> {
         let cuts = |label: String, job: &JobProgress| {

@@ -75,15 +75,13 @@ impl Client {
         };
         let mut holds_line = |lines| before.checked_sub(lines).map(|left| before = left).is_none();
         let mut has_searched = false;
-        for NamePart { first, lookup } in family.parts() {
-            let is_old = matches!(lookup, Lookup::Name { .. });
-            if let Some(kept) = first.result.filter(|_| !is_old || family.is_claimed()) {
-                if holds_line(kept.outcomes().count()) {
-                    return self.recorded_receipt(scope, &lookup).await.map(Some);
+        for part in family.parts() {
+            if let Some(lines) = family.lines_in(&part) {
+                if holds_line(lines) {
+                    return self.recorded_receipt(scope, &part.lookup).await.map(Some);
                 }
             } else if !has_searched {
-                // Version 1 kept no results, and those of a program's submission may be of further payers' lines too.
-                let receipt = self.recorded_receipt(scope, &lookup).await?;
+                let receipt = self.recorded_receipt(scope, &part.lookup).await?;
                 let own = results_of_actor(&receipt, scope).len();
                 if holds_line(own) {
                     return Ok(Some(receipt));
@@ -148,6 +146,19 @@ impl Client {
             }
             _ => Ok(Some(first)),
         }
+    }
+
+    /// The same for the submission that holds this `line` of the payer. None if the ledger does not show which one that is.
+    pub async fn recall_line(&self, scope: Scope, label: &str, line: u32) -> Result<Option<FirstUse>, Error> {
+        let (family, mut lines) = (self.name_family(label, scope).await?, 0);
+        for part in family.parts() {
+            let Some(own) = family.lines_in(&part) else { break };
+            lines += own;
+            if lines > line as usize {
+                return Ok(Some(part.first));
+            }
+        }
+        Ok(None)
     }
 
     /// Release 0.4.0 checked only the name of a submission's first payer. So one that was `refused` may have settled later
