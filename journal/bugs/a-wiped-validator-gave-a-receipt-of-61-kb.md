@@ -14,6 +14,7 @@ Reading the code showed two more ways to a long commit. The laggard gave up afte
 **Fix.** The laggard asks for those certificates whenever a stretch is final, whatever has made it so. It waits up to 2 s for late answers once nobody is left to ask, and it can always ask the stretch's sender.
 
 **Tests.** `a_new_machine_keeps_a_certificate_for_every_few_blocks_of_replaced_keys` stored 187 blocks as one commit without the fix. `a_laggard_keeps_a_certificate_for_every_few_blocks_although_its_requests_take_longer_than_its_pings` stored 44.
+Meanwhile a model that tested the core found the second way on real processes, with receipts of 50 to 160 KB from peers with slow disks. Its script failed three runs of three before the fix. After the fix it passed three of three, with receipts under 3 KB.
 The case without a live peer has no test of its own.
 
 **Cost.** If three peers in a row stay silent, a catch-up pauses for 2 s. They are asked last from then on.
