@@ -33,7 +33,7 @@ The script failed once more, on a disk that was full at each start although the 
 - An observer that prunes stores at most eight segments' worth of commits while a snapshot is being written, and none before that of its replay. It then waits, and the snapshot is written at full speed. So a full disk always has snapshots behind which it can be pruned.
 - An archiver that prunes keeps two segments in the file `reserve`. Each start takes a few pages for good, which is how the failed attempt had lost the room to open its log. So only a start that can reach the archive gets the reserve, and it gives back what is left once the log is open.
 
-**Tests.** The script is unchanged, and is in `mended/` again. It passed 96 runs of 96, up to 16 at once, at load averages of 150 to 220 on 32 cores. At the old rate, that would happen less than once in a thousand tries.
+**Tests.** The script is unchanged, and is in `mended/` again. It passed 120 runs of 120, up to 16 at once, at load averages of 150 to 220 on 32 cores. At the old rate, that would happen less than once in a thousand tries.
 Two harsher copies also bore out the cause. One had a disk of 700 KiB, and in the other the archiver was simply off for a while. Each failed two runs of four before the fix, with no room to open the log, and none of four after it.
 `a_quick_catch_up_that_keeps_the_pace_leaves_snapshots_behind_which_a_full_disk_is_pruned` and `only_a_start_that_reaches_the_archive_gets_room_on_a_full_disk` test the two new parts, so they could not be run without them.
 
