@@ -64,9 +64,12 @@ impl EpochChain {
                 || undone.member_sets.contains(&members.collect()));
         let mut missed = self.missed_recoveries(theirs).filter_map(Handoff::generation_begun);
         let follows_their_loss = missed.any(|begun| decision.follows.contains(&begun.mark()));
+        // A loss that this chain has missed has left these keys already, and the decision need not list them again.
+        let is_missed = |its: &GenerationMark| !self.handoffs().has_passed(RecoveryId::Named(*its));
+        let supersedes_a_loss = decision.accepts_loss && undone.generations.iter().any(is_missed);
         has_made_it
             && self.newest_recovery().is_none_or(|own| decision.comes_after(own))
-            && (undoes_them || follows_their_loss)
+            && (undoes_them || follows_their_loss || supersedes_a_loss)
     }
 
     /// Whether more of the present members than can lie have approved `decision`, with their present operator keys.

@@ -47,6 +47,18 @@ fn a_later_decision_vouches_for_the_loss_that_it_follows() {
     assert!(gives_way(&founded().with_new_keys(0..3), &first.recovered(&decision), &decision));
 }
 
+/// The first loss has undone the keys, so the second does not list them. It says nothing against keys that came after the first.
+#[test]
+fn a_later_decision_vouches_for_the_loss_that_it_supersedes_only_to_those_who_have_missed_that() {
+    let first = founded().recovered(&loss_of_keys(&founded(), 3));
+    let decision = founded().loss_of(&first);
+    let checkers = [founded().with_new_keys(0..3), first.with_new_keys(0..3)];
+    assert_eq!(
+        checkers.map(|its| gives_way(&its, &founded().recovered(&decision), &decision)),
+        [true, false]
+    );
+}
+
 #[test]
 fn keys_that_a_loss_has_undone_cannot_supersede_it() {
     let standing = founded().recovered(&loss_of_keys(&founded(), 3));
