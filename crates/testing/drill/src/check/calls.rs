@@ -46,7 +46,8 @@ pub fn check(case: &Case, findings: &mut Findings) {
                 let is_excused = case.timeline.meets_outage(call.span)
                     || case.timeline.is_overloaded(call.span)
                     || is_truly_refused_for_now(&hearing, message);
-                findings.require(Promise::Progress, *kind == Failure::Refused || is_excused, describe);
+                let is_final = *kind == Failure::Refused && !message.contains("paused: ");
+                findings.require(Promise::Progress, is_final || is_excused, describe);
             }
             Told::Inventory(inventory) => check_inventory(case, inventory, findings),
             _ if case.losses.may_have_undone(call.span) => {}
@@ -66,20 +67,21 @@ fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &s
             (case.books.holding(account, *floor), case.books.currencies_since(*floor).next());
         holding.zip(currencies).is_some_and(|(its, all)| all[usize::from(its.currency.0)].paused)
     };
-    // A list reads the pause before it signs anything.
+    // A job reads the pause before it signs anything, and names one of its own payers.
     if let Some((_, rest)) = message.split_once("paused: the currency of account ") {
-        return rest
-            .split(' ')
-            .next()
-            .and_then(|number| number.parse().ok())
-            .map(AccountId)
-            .is_some_and(is_paused);
+        let named = rest.split(' ').next().and_then(|number| number.parse().ok()).map(AccountId);
+        return named.is_some_and(|account| call.payers.contains(&account) && is_paused(account));
     }
+    let is_stopped = |line: LineRef| match line.detail.operation {
+        Operation::Pay | Operation::Hold { .. } | Operation::Accept { .. } => is_paused(line.actor()),
+        Operation::Join(_) => line.accounts().any(is_paused),
+        _ => false,
+    };
     let is_borne_out = |content: &Content| match (content.scope(), content.terms.fence) {
         (Scope::Account(payer), Some(fence)) if message.contains("unauthorised: ") => {
             fence > case.books.fence(payer, *floor)
         }
-        _ => message.contains("paused: ") && content.lines().flat_map(LineRef::accounts).any(is_paused),
+        _ => message.contains("paused: ") && !content.is_claim() && content.lines().any(is_stopped),
     };
     let mut submissions = case.record.writes.iter().map(|write| &write.submission);
     message.contains("It can still settle")

@@ -9,6 +9,8 @@ use super::Span;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Call {
     pub span: Span,
+    /// The payers of the job that it was to pay, in the lines that a pause stops. It may fail before it signs for them.
+    pub payers: Vec<AccountId>,
     /// The ids of all that it has signed. The record has each as a write too.
     pub signed: Vec<(Scope, SubmissionId)>,
     pub told: Told,

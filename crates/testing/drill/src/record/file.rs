@@ -15,7 +15,7 @@ use switchyard_types::Time;
 use super::{Event, IncidentKind, Record, Setup, Span};
 
 const TAG: [u8; 16] = *b"switchyard drill";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// Writes on a thread of its own, so that a slow disk delays no client.

@@ -144,14 +144,49 @@ fn a_call_that_is_told_of_a_pause_that_has_ended() {
     for (kind, message) in [
         (Failure::Unknown, "paused: It can still settle"),
         (Failure::Unsent, "paused: the currency of account 0 has been paused"),
+        (Failure::Refused, "paused: the currency of account 0 has been paused"),
     ] {
         breaks(Promise::Progress, "paused", |record| {
             let has_answered =
                 |call: &&mut Call| matches!(call.told, Told::Answered { .. }) && !call.signed.is_empty();
-            record.calls.iter_mut().rfind(has_answered).unwrap().told =
-                Told::Failed { kind, message: message.into() };
+            let call = record.calls.iter_mut().rfind(has_answered).unwrap();
+            (call.payers, call.told) = (vec![AccountId(0)], Told::Failed { kind, message: message.into() });
         });
     }
+}
+
+/// Whether the checker excuses the last call that has signed this `operation`, if it was for this `payer` and told the
+/// `message`, and no issuer had ended the loss's pause.
+fn is_excused_in_a_pause(operation: &str, payer: u32, message: &str) -> bool {
+    let mut record = TRUE_RECORD.clone();
+    let resumes = |entry: &Entry| {
+        matches!(entry.submission.content.action, Action::Account { order: AccountOrder::ResumeCurrency, .. })
+    };
+    record.blocks.iter_mut().for_each(|sighting| sighting.block.entries.retain(|entry| !resumes(entry)));
+    let mut contents = TRUE_RECORD
+        .writes
+        .iter()
+        .filter(|write| write.route == Route::Signed)
+        .map(|write| &write.submission.content);
+    let id =
+        contents.rfind(|its| its.lines().any(|line| line.detail.operation.name() == operation)).unwrap().id;
+    let call =
+        record.calls.iter_mut().rfind(|call| call.signed.iter().any(|(_, signed)| *signed == id)).unwrap();
+    call.payers = vec![AccountId(payer)];
+    call.told = Told::Failed { kind: Failure::Unknown, message: message.into() };
+    !report(&record).broken().contains(&Promise::Progress)
+}
+
+#[test]
+fn a_call_that_is_told_of_the_pause_of_an_account_that_is_not_its_payer() {
+    let message = "paused: the currency of account 0 has been paused";
+    assert_eq!([0, 1].map(|payer| is_excused_in_a_pause("hold", payer, message)), [true, false]);
+}
+
+#[test]
+fn a_call_that_is_told_of_a_pause_that_does_not_stop_its_lines() {
+    let is_excused = |operation| is_excused_in_a_pause(operation, 0, "paused: It can still settle");
+    assert_eq!(["hold", "reject"].map(is_excused), [true, false]);
 }
 
 #[test]

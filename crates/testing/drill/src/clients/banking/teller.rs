@@ -42,13 +42,16 @@ pub struct Teller(pub Arc<Scene>);
 impl Teller {
     pub async fn pay(&self, job: &Job) -> Option<Payment> {
         let pay = |pen: Arc<Pen>| async move { self.0.client.pay(&*pen, job).await };
-        self.call(pay, |paid| final_lines(job.action(), paid.results.iter().copied().map(Some))).await
+        let tell = |paid: &Payment| final_lines(job.action(), paid.results.iter().copied().map(Some));
+        self.call_for(payers(job), pay, tell).await
     }
 
     pub async fn pay_list(&self, job: &Job) {
         let pay = |pen: Arc<Pen>| self.0.client.pay_list(pen, job);
-        self.call(pay, |paid| final_lines(job.action(), paid.verdicts.iter().map(|line| line.result())))
-            .await;
+        self.call_for(payers(job), pay, |paid| {
+            final_lines(job.action(), paid.verdicts.iter().map(|line| line.result()))
+        })
+        .await;
     }
 
     pub async fn place(&self, label: &str, transfer: &Transfer, until: Timestamp) -> Option<Hold> {
@@ -56,7 +59,11 @@ impl Teller {
             self.0.client.place_hold(&*pen, label, transfer.clone(), until).await
         };
         let action = Action::Transfers(vec![transfer.clone()]);
-        self.call(place, |placed| final_lines(&action, [Some(placed.payment.results[0])])).await?.hold
+        self.call_for(vec![transfer.from], place, |placed| {
+            final_lines(&action, [Some(placed.payment.results[0])])
+        })
+        .await?
+        .hold
     }
 
     /// A payee that `knows_line` answers without reading the hold first.
@@ -148,8 +155,20 @@ impl Teller {
         self.call(take, |inventory| Told::Inventory(inventory.clone())).await;
     }
 
-    /// Makes the call again until it has an answer, for as long as an id lives. It records every attempt.
     async fn call<T, F>(&self, attempt: impl Fn(Arc<Pen>) -> F, tell: impl Fn(&T) -> Told) -> Option<T>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        self.call_for(Vec::new(), attempt, tell).await
+    }
+
+    /// Makes the call again until it has an answer, for as long as an id lives. It records every attempt.
+    async fn call_for<T, F>(
+        &self,
+        payers: Vec<AccountId>,
+        attempt: impl Fn(Arc<Pen>) -> F,
+        tell: impl Fn(&T) -> Told,
+    ) -> Option<T>
     where
         F: Future<Output = Result<T, Error>>,
     {
@@ -161,13 +180,22 @@ impl Teller {
             let told = result.as_ref().map_or_else(failure, &tell);
             let is_open = matches!(told, Told::Failed { kind: Failure::Unsent | Failure::Unknown, .. });
             let signed = pen.signed.lock().clone();
-            recorder.note(Event::Call(Call { span: recorder.since(began), signed, told }));
+            recorder.note(Event::Call(Call {
+                span: recorder.since(began),
+                payers: payers.clone(),
+                signed,
+                told,
+            }));
             if !is_open || recorder.since(first).length() > limits::ID_LATE_MAX {
                 return result.ok();
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+fn payers(job: &Job) -> Vec<AccountId> {
+    job.action().lines().filter(LineRef::waits_in_a_pause).map(LineRef::actor).collect()
 }
 
 fn failure(error: &Error) -> Told {
