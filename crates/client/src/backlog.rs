@@ -182,4 +182,21 @@ mod tests {
         }
         assert!(held.len() as f64 / wait.as_secs_f64() > 100_000.0);
     }
+
+    /// A known issue. Submissions end in ten even steps to each wait, as they do when blocks follow each other.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the client is throttled")]
+    async fn nor_does_it_where_payments_take_half_a_second() {
+        let (backlog, step) = (Backlog::new(), Duration::from_millis(50));
+        let mut held = std::collections::VecDeque::from_iter([(); 10].map(|()| Vec::new()));
+        drop(fill(&backlog, 0));
+        for _ in 0..200 {
+            held.pop_front();
+            free_places(&backlog).take(1_000).for_each(Place::withdraw);
+            held.push_back(Vec::from_iter(free_places(&backlog).take(1_000)));
+            tokio::time::advance(step).await;
+        }
+        let rate = 2 * held.iter().map(Vec::len).sum::<usize>();
+        assert!(rate >= 20_000, "the client is throttled to {rate} a second");
+    }
 }

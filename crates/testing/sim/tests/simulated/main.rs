@@ -5,6 +5,7 @@ mod admission;
 mod allocator;
 mod ambition;
 mod banking;
+mod busy_machines;
 mod carried_junk;
 mod catch_up;
 mod censorship;

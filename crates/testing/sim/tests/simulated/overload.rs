@@ -220,6 +220,31 @@ fn waits_are_short_while_load_first_fills_the_lines() {
     assert!(wait < seconds(3), "payments pause for {wait:?}, with {changes} changes of view");
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "changes of view")]
+fn the_leader_stays_while_load_first_fills_the_lines() {
+    let mut cluster = start(Hardware::new(4.0, 2.0), 7);
+    let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 4_000);
+    let first = cluster.measure(seconds(5));
+    let (wait, changes) = (first.of(crowd).wait(100).unwrap(), first.view_changes);
+    assert!(wait < seconds(2) && changes == 0, "a payment waits {wait:?}, with {changes} changes of view");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the dip delays a payment")]
+fn no_payment_waits_ten_seconds_at_the_first_dip_of_wide_lines() {
+    let mut cluster = start(Hardware::new(4.0, 100.0), 7);
+    let everyone = cluster.everyone();
+    let crowd = Crowd { transfers_per_payment: 100, is_tagged: true, ..Crowd::at(&everyone) };
+    let crowd = cluster.add_crowd(crowd, 20_000);
+    assert!(cluster.measure(seconds(2)).of(crowd).wait(100).unwrap() < seconds(1));
+    everyone.iter().for_each(|&machine| cluster.set_hardware(machine, Hardware::new(4.0, 1.0)));
+    let wait = cluster.measure(seconds(16)).of(crowd).wait(100).unwrap();
+    assert!(wait < seconds(10), "the dip delays a payment by {wait:?}");
+}
+
 /// A network that has been offered more than its lines carry for 12 s, and the figures of the last 4.
 fn fill_lines(offered: u64) -> (Cluster, CrowdId, Figures) {
     let mut cluster = start(Hardware::new(4.0, 2.0), 7);
