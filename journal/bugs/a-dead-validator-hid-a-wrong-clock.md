@@ -8,6 +8,9 @@
 
 **Fix.** Another time now counts as an answer, and is the error if more validators give it than can lie. Among validators that cannot be used, the client names the reason that most share, so one that is down does not hide a wrong genesis or certificate either.
 
-**Tests.** `a_validator_that_is_down_does_not_hide_that_the_clocks_differ` failed without the fix.
+**The same in a stall.** While the network waited for more clocks, `hold place` sent its hold, and ended in `unknown` with "validator 1 has not answered". A validator in which no submission can get a block now counts as not ready.
+So the command waits for its timeout, sends nothing, and names the clocks.
 
-**Cost.** None.
+**Tests.** `a_validator_that_is_down_does_not_hide_that_the_clocks_differ` and `a_payer_is_told_that_the_network_waits_for_its_clocks` failed without the fixes.
+
+**Cost.** In such a stall, as in one without a quorum, a rerun of a command that has settled waits too. `receipt` still gives its result.

@@ -35,6 +35,11 @@ pub struct Overview {
     /// The time that a block would have now, and that of the validators' clocks.
     pub network_time: Timestamp,
     pub wall_time: Timestamp,
+    /// If both hold, no submission gets a block until more of the validators' clocks agree.
+    #[serde(default)]
+    awaits_clocks: bool,
+    #[serde(default)]
+    doubts_time: bool,
     pub peers: Vec<PeerOverview>,
     pub evidence: Vec<Equivocation>,
 }
@@ -67,6 +72,10 @@ impl Overview {
         }
         if voters < quorum {
             let detail = format!("there is no quorum: {voters} validators vote, and it takes {quorum}");
+            return Err(Setback::refused(Cause::Behind, detail));
+        }
+        if self.awaits_clocks && self.doubts_time {
+            let detail = "payments wait, since too few validators' clocks agree on when a hold or deal ends";
             return Err(Setback::refused(Cause::Behind, detail));
         }
         Self::clock_gap(network_time, wall_time).map_or(Ok(()), |gap| Err(Setback::OtherTime { gap }))

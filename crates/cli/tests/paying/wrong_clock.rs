@@ -79,6 +79,28 @@ fn a_validator_that_is_down_does_not_hide_that_the_clocks_differ() {
     }
 }
 
+/// After an outage of an hour, two of seven validators stay down, and two come back with the time at which they stopped.
+#[test]
+fn a_payer_is_told_that_the_network_waits_for_its_clocks() {
+    let calendar = &mut Calendar::of(Net::of(7, OPENING));
+    let place = "hold place --from 8 --to 9 --amount 5 --expires-in 900";
+    calendar.run(place).done();
+    calendar.net.processes.kill_all();
+    for (validator, hours) in (0..).zip([0, 0, 1, 1, 1]) {
+        calendar.ahead = hours * DAY / 24;
+        calendar.start_one(ValidatorId(validator));
+    }
+    let names_the_clocks = |ran: &Ran| ran.json.to_string().contains("too few validators' clocks agree");
+    for validator in 0..5 {
+        calendar.await_answer(&format!("status --validator {validator}"), names_the_clocks);
+    }
+    // On a crowded machine, its last question may get no answer in time.
+    calendar.await_answer(&format!("{place} --timeout 2"), |ran| {
+        assert_eq!(ran.exit, 3, "{ran:?}");
+        names_the_clocks(ran)
+    });
+}
+
 #[test]
 fn status_calls_no_network_stalled_for_the_callers_clock() {
     let calendar = &mut Calendar::start(None);
