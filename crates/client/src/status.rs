@@ -46,8 +46,6 @@ pub struct Overview {
     pub evidence: Vec<Equivocation>,
     #[serde(default)]
     waiting_us: u64,
-    #[serde(default)]
-    awaits_clocks: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -71,12 +69,12 @@ impl Overview {
         (!agrees(network_time) && !agrees(wall_time)).then(|| (now() - wall_time).max(wall_time - now()))
     }
 
-    fn lacks_a_quorum(&self) -> bool {
+    fn orders_nothing(&self) -> bool {
         matches!(self.check_ready(), Err(Setback::Refused { .. }))
     }
 
     fn is_stalled(&self) -> bool {
-        self.lacks_a_quorum() || self.awaits_clocks
+        self.orders_nothing() || self.awaits_clocks
     }
 
     fn has_work(&self) -> bool {
@@ -211,7 +209,7 @@ impl Client {
     /// Whether so many validators say that they lack the block at `height`, and can have nothing ordered, that the rest are
     /// no quorum. A few that are cut off from a running network cannot say so. Liars among them can only make the caller wait.
     pub(crate) async fn is_stalled_before(&self, height: Height) -> bool {
-        self.are_stuck_before(height, Overview::lacks_a_quorum).await
+        self.are_stuck_before(height, Overview::orders_nothing).await
     }
 
     /// Whether the network cannot commit the block after the `latest`, although it may still prove that one. The others are not
