@@ -11,3 +11,5 @@
 **Test.** `observers::a_validator_that_has_just_come_back_carries_a_submission_although_an_observer_is_listed` in the client's `distrust` tests.
 
 **Cost.** While no validator is within reach, a waiting payment causes a round of status requests for each try.
+
+The test fails with the fix taken out. Its first version did not, since its fake validator answered the survey while it was down.

@@ -15,4 +15,4 @@
 **Cost.** A return that names an unknown `TxId` gets `PDNG` in place of `NOOR` until the other bank's adapter has once answered.
 
 **A second fix.** If that adapter answered but had never had the old BIC either, the paid return was rejected. A return without a UETR is now also looked for by its amount and reference among the member's returns, and known by its digest.
-`a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic` was the expected failure. The search has an index of only the returns, and building that reads all lines once at the first start after the upgrade.
+`a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic` was the expected failure. The search has an index of only the returns, and building that reads all lines once at the first start after the upgrade. On two million made-up lines in memory, that took 0.3 s of processor time. SQLite's check of the same table, which 0.7.0 runs after any reboot, took 3.8 s.

@@ -277,6 +277,22 @@ fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
 }
 
 #[test]
+fn the_payees_rejection_of_a_second_hold_is_final_at_every_adapter() {
+    use self::iso_banks::*;
+
+    after_an_undone_accept(|doomed, banks, [a, c], message| {
+        drop(c);
+        let c = banks.start(&doomed.net.folder, 2, "c");
+        let paying = hold(&a, &c, message.into());
+        send(&c, &pacs_002("RJCT", &[&original(&uetr(1))]));
+        expect(&paying.join().unwrap(), &rejected("MS03"));
+        expect(&send(&a, message), &rejected("MS03"));
+        expect(&send(&banks.start(&doomed.net.folder, 0, "standby"), message), &rejected("MS03"));
+        assert_eq!(doomed.run("balance 0").done()["held"], 0);
+    });
+}
+
+#[test]
 fn an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_at_the_first_adapter() {
     after_an_undone_accept(|doomed, banks, [a, _c], message| {
         drop(a);

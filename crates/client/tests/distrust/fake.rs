@@ -693,6 +693,9 @@ impl Validator for Service {
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
         let network = Bytes::copy_from_slice(&self.0.chain.lock().genesis.id().0);
+        if *self.0.conduct.lock() == Conduct::Down {
+            return Err(Status::unavailable("down"));
+        }
         if *self.0.conduct.lock() == Conduct::LacksQuorum {
             let engine_json = r#"{"phase": {"phase": "voting"}, "quorum": 5, "voters": 1, "network_time": 0, "wall_time": 0,
                 "peers": [], "evidence": []}"#;

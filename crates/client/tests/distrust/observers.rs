@@ -247,7 +247,7 @@ async fn a_validator_that_has_just_come_back_carries_a_submission_although_an_ob
     network.validators[1..].iter_mut().for_each(|its| its.api = network.observers[0].clone());
     let (client, payment) = (Client::new(network, Options::default()).unwrap(), net.payment(5, None));
     net.set(0, Down);
-    client.with_timeout(Duration::from_secs(1)).block(Height(1)).await.unwrap_err();
+    client.with_timeout(Duration::from_secs(2)).knows_last_recovery(ValidatorId(1)).await.unwrap_err();
     net.set(0, SettlesAndRefuses(Cause::Expired));
     let end = client.with_timeout(Duration::from_secs(5)).submit(&payment, None).await.unwrap_err();
     assert!(end.is_refusal(Cause::Expired), "{end}");
