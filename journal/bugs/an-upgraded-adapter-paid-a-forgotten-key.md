@@ -10,7 +10,7 @@ It did wait for the last five days, which 0.7.0 drops only under fast clocks. Bu
 So an index that had no lines left, or whose clocks had been less fast, passed for a whole one.
 
 **Fix.** Before its first tenure, the adapter waits while the pace so far would end the reading within five seconds. It takes one second to judge that pace.
-A pruned base is now dated only by what no clock can falsify. It is no later than the oldest line, and over five days before the newest block. The exception is gone from S11, and the guide gives a standby as the way to upgrade that neither stops nor pays twice.
+A pruned base is now dated only by what no clock can falsify. It is no later than the oldest line, and over five days before the newest block. The exception is gone from S11, and the guide gives a standby as the way to upgrade that neither stops nor pays twice, if some source has all blocks.
 
 **Tests.** `payments_wait_only_for_a_reading_that_ends_soon` runs on a paused clock. `an_index_that_fast_clocks_may_have_emptied_does_not_pass_for_one_with_five_days` fails with the old rule.
 `an_upgraded_adapter_knows_a_recent_key_that_0_7_0_has_dropped_under_fast_clocks` passed before too, and now guards the five days. With the real 0.7.0 and release builds, the case above paid twice before the fix, and once after it.

@@ -1,0 +1,17 @@
+# An adapter's processor time grew
+
+**Found by** the model that [fixed restores under a running adapter](a-restore-under-a-running-adapter.md), when it timed its changes.
+
+**Cause.** The fixes had made the look-up of a new key four queries in place of one. Each query also looks at the database's two files, to notice a restore.
+
+**Fix.** One query now shows that none of the three tables has the key.
+
+| Adapter | Processor time for a payment, in three alternating runs |
+|---|---|
+| 0.7.0 | 104, 119 and 137 µs |
+| Before | 164, 181 and 176 µs |
+| After | 144, 160 and 161 µs |
+
+Each run made 27,000 payments over 900 connections, on a machine of 32 cores with a load of about 220. No test shows this gain.
+
+**What is left.** A profile without the kernel's share had no function above 6%, so there was no further single cause to remove. `scripts/known-issues/open/adapter_takes_more_processor_time_than_0_7.py` shows the rest, which was 25 to 36% in three runs.
