@@ -12,3 +12,4 @@ It no longer waits for a silent validator only to learn whether a pruned cursor 
 **Test.** `cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned` fails with the program from before the fix.
 
 **Cost.** If the recovery's base is pruned too, nothing shows which earlier blocks were only sealed, and their cursors count as kept, as they did in 0.7.0. A cursor at a rival of a pruned base still gets `too_old`, since no block can be named from which to go on.
+A kept cursor and a rival's look alike without those blocks, and refusing both was this bug. `a_cursor_at_an_undone_rival_is_given_up_although_the_blocks_that_stand_are_pruned` is expected to fail.

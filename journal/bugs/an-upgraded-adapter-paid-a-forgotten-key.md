@@ -14,6 +14,7 @@ A pruned base is now dated only by what no clock can falsify. It is no later tha
 
 **Tests.** `payments_wait_only_for_a_reading_that_ends_soon` runs on a paused clock. `an_index_that_fast_clocks_may_have_emptied_does_not_pass_for_one_with_five_days` fails with the old rule.
 `an_upgraded_adapter_knows_a_recent_key_that_0_7_0_has_dropped_under_fast_clocks` passed before too, and now guards the five days. With the real 0.7.0 and release builds, the case above paid twice before the fix, and once after it.
+A standby on a new folder paid it once too, and the old adapter paid on until the standby took over.
 
 **Cost.** Each start takes from one to five seconds longer while forgotten keys are unread. An index of 0.7.0 that cannot show its five days, since block time is days ahead and its base is pruned, gets `history_missing`.
 

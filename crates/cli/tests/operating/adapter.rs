@@ -414,6 +414,23 @@ fn cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned() {
     assert_eq!(adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(), 0);
 }
 
+/// A known issue: the recovery names only its base, and a follower must go on from a block that it can name.
+#[test]
+#[should_panic(expected = "the rivals' cursors get [410, 200]")]
+fn a_cursor_at_an_undone_rival_is_given_up_although_the_blocks_that_stand_are_pruned() {
+    let mut doomed = Doomed::start();
+    doomed.back_up(&doomed.pay(2)["height"]);
+    doomed.pay(3);
+    doomed.recover(&ALL);
+    let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
+    let (adapter, recovery) = (Adapter::start(doomed.net.folder.command(line)), height_of_recovery(&doomed));
+    adapter.pay("later", &rival_order()).json(200);
+    prune_up_to(recovery, &mut doomed, &adapter);
+    let rival = |depth| format!("{}-{}", recovery.0 - depth, switchyard_types::Digest([1; 32]));
+    let statuses = [1, 2].map(|depth| adapter.get(&format!("/v1/feed?after={}", rival(depth))).status);
+    assert_eq!(statuses, [409; 2], "the rivals' cursors get {statuses:?}");
+}
+
 #[test]
 fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
     let (doomed, adapter) = keep_a_rivals_line(1, true);
