@@ -40,6 +40,35 @@ In the second second after an outage of six, it committed 24,272 transfers, and 
 
 What is left is to make a transfer or a start cheaper, which is work on speed, and which we did not attempt. On separate machines a start takes no processor from the others.
 
+## Why eight validators vote late in `switches-16-down`
+
+This is from the record of one run of commit 2de215ea on a quiet machine. **The eight are short of processor time.** They were down from 3.3 s to 54.4 s, and voted 11.5 to 15.3 s later.
+
+| Part | Time |
+|---|---|
+| Starting, and opening the disk | 1.0 to 1.7 s |
+| Fetching, storing and executing about 3,580 blocks with 1.06 million transfers | 10.4 to 13.6 s |
+| Of that, samples in which a validator committed nothing | 1.8 to 3.1 s |
+
+The drill and its validators used 28 to 31 of the 32 cores all that time, against about 22 in a second with 33 validators. So sixteen that returned shared some nine cores, and eight of those had their own logs to replay and then the whole load to check.
+The late eight caught up at 80,000 to 100,000 transfers a second, and at over 200,000 in their best quarter seconds.
+
+- **No snapshot was missed.** No validator's log names one, and a laggard asks for one only from 10,000 blocks behind.
+- **Three pauses of 0.3 to 0.8 s are meant.** Each comes at the start of an epoch of `raft`, where a laggard first follows the proposals to the epoch's end. That spares it the signatures of some 200,000 transfers each time.
+- **Up to two more were not traced.** They took up to 0.8 s each, near heights 343 and 580, while the other eight were starting.
+
+Without any of these pauses, six of the eight would still have been late, even if the full machine had had cores for the time gained. We changed nothing.
+
+## Why `hotstuff-liars-scheming` stays slow with idle cores
+
+This is from one such run too. **The backlog waits in the drill's client, and not in the validators.**
+
+Rounds ran at about 7.7 a second before the backlog and 7.2 a second during it, and only two were lost after the fourteenth second. A round makes one block unless it has over 2,000 transfers, so few blocks a second are usual here.
+But the blocks were nearly empty. Those from 31 to 34 s mostly held 100 to 1,200 transfers, although over 100,000 waited and one proposal had taken 9,500 before.
+
+Three rounds of 0.4 to 0.7 s, from 13.4 to 15.2 s, made validators say `busy`. From 18 s on, the payments of all members waited equally long, to within a tenth, as they do in one queue.
+The drill sends everything through one client, whose window [then stays at its floor](../bugs/a-client-that-stays-throttled.md).
+
 ## What is not known
 
-Only `pbft-crashes` was traced with its processor time. The record of `pbft-mix` has the same shape. That `switches-16-down` and `hotstuff-liars-scheming` have the same cause is a guess.
+`pbft-mix` was not traced. Its record has the same shape as that of `pbft-crashes`.
