@@ -37,12 +37,15 @@ pub struct Overview {
     /// The time that a block would have now, and that of the validators' clocks.
     pub network_time: Timestamp,
     pub wall_time: Timestamp,
+    /// If both hold, no submission gets a block until more of the validators' clocks agree.
+    #[serde(default)]
+    awaits_clocks: bool,
+    #[serde(default)]
+    doubts_time: bool,
     pub peers: Vec<PeerOverview>,
     pub evidence: Vec<Equivocation>,
     #[serde(default)]
     waiting_us: u64,
-    #[serde(default)]
-    awaits_clocks: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -66,12 +69,12 @@ impl Overview {
         (!agrees(network_time) && !agrees(wall_time)).then(|| (now() - wall_time).max(wall_time - now()))
     }
 
-    fn lacks_a_quorum(&self) -> bool {
+    fn orders_nothing(&self) -> bool {
         matches!(self.check_ready(), Err(Setback::Refused { .. }))
     }
 
     fn is_stalled(&self) -> bool {
-        self.lacks_a_quorum() || self.awaits_clocks
+        self.orders_nothing() || self.awaits_clocks
     }
 
     fn has_work(&self) -> bool {
@@ -85,6 +88,10 @@ impl Overview {
         }
         if voters < quorum {
             let detail = format!("there is no quorum: {voters} validators vote, and it takes {quorum}");
+            return Err(Setback::refused(Cause::Behind, detail));
+        }
+        if self.awaits_clocks && self.doubts_time {
+            let detail = "payments wait, since too few validators' clocks agree on when a hold or deal ends";
             return Err(Setback::refused(Cause::Behind, detail));
         }
         Self::clock_gap(network_time, wall_time).map_or(Ok(()), |gap| Err(Setback::OtherTime { gap }))
@@ -202,7 +209,7 @@ impl Client {
     /// Whether so many validators say that they lack the block at `height`, and can have nothing ordered, that the rest are
     /// no quorum. A few that are cut off from a running network cannot say so. Liars among them can only make the caller wait.
     pub(crate) async fn is_stalled_before(&self, height: Height) -> bool {
-        self.are_stuck_before(height, Overview::lacks_a_quorum).await
+        self.are_stuck_before(height, Overview::orders_nothing).await
     }
 
     /// Whether the network cannot commit the block after the `latest`, although it may still prove that one. The others are not

@@ -277,6 +277,22 @@ fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
 }
 
 #[test]
+fn the_payees_rejection_of_a_second_hold_is_final_at_every_adapter() {
+    use self::iso_banks::*;
+
+    after_an_undone_accept(|doomed, banks, [a, c], message| {
+        drop(c);
+        let c = banks.start(&doomed.net.folder, 2, "c");
+        let paying = hold(&a, &c, message.into());
+        send(&c, &pacs_002("RJCT", &[&original(&uetr(1))]));
+        expect(&paying.join().unwrap(), &rejected("MS03"));
+        expect(&send(&a, message), &rejected("MS03"));
+        expect(&send(&banks.start(&doomed.net.folder, 0, "standby"), message), &rejected("MS03"));
+        assert_eq!(doomed.run("balance 0").done()["held"], 0);
+    });
+}
+
+#[test]
 fn an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_at_the_first_adapter() {
     after_an_undone_accept(|doomed, banks, [a, _c], message| {
         drop(a);
@@ -412,6 +428,23 @@ fn cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned() {
     let given_up = adapter.get(&format!("/v1/feed?after={undone}"));
     given_up.fails(409, "given_up");
     assert_eq!(adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(), 0);
+}
+
+/// A known issue: the recovery names only its base, and a follower must go on from a block that it can name.
+#[test]
+#[should_panic(expected = "the rivals' cursors get [410, 200]")]
+fn a_cursor_at_an_undone_rival_is_given_up_although_the_blocks_that_stand_are_pruned() {
+    let mut doomed = Doomed::start();
+    doomed.back_up(&doomed.pay(2)["height"]);
+    doomed.pay(3);
+    doomed.recover(&ALL);
+    let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
+    let (adapter, recovery) = (Adapter::start(doomed.net.folder.command(line)), height_of_recovery(&doomed));
+    adapter.pay("later", &rival_order()).json(200);
+    prune_up_to(recovery, &mut doomed, &adapter);
+    let rival = |depth| format!("{}-{}", recovery.0 - depth, switchyard_types::Digest([1; 32]));
+    let statuses = [1, 2].map(|depth| adapter.get(&format!("/v1/feed?after={}", rival(depth))).status);
+    assert_eq!(statuses, [409; 2], "the rivals' cursors get {statuses:?}");
 }
 
 #[test]
