@@ -11,6 +11,12 @@ It now drops every proof whose block the lost chain has given up. The earlier lo
 
 **Tests.** `a_loss_activates_no_version_and_brings_back_no_order_that_an_earlier_loss_has_undone` and `a_loss_keeps_no_order_that_was_overtaken_while_the_validators_had_stepped_back` failed without their fixes. The second puts a copy of the file back, in place of running 0.7.0.
 
+**A bug of the first fix,** which a model found on real processes. An account got two new keys, and a loss undid the second. A validator keeps only the last proof, so a loss to older backups then brought the account's first key back.
+The proof of an undone key now freezes its account, and is listed as `not kept`.
+
+**What is left.** The same model showed two older cases, which have expected failures in `decisions.rs`. An undone unfreeze has displaced the proof of its freeze, or no surviving file has noted the first loss. Freezing on such proofs would put an order into force that the first loss may have undone, which is the bug above.
+Keeping the displaced proofs too should cure the first case. We had no time to try it.
+
 **Cost.** A second loss keeps an order of the first one's lost blocks only if some validator has noted the first loss. A start reads up to 1,024 accounts.
 
 **What cannot be ruled out.** Nothing proves that an order was the last on its subject. If the only surviving proof is from a validator that was away for the later order, the loss undoes the later one and keeps the earlier, as if it had gone back to a block between them.

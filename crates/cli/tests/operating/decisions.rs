@@ -376,14 +376,17 @@ fn a_loss_activates_no_version_and_brings_back_no_order_that_an_earlier_loss_has
         doomed.run(&format!("recover propose {file} --accept-loss")).done();
         approve(&doomed.net.folder, &format!("recover approve {file}"));
         doomed.run(&format!("recover submit {file}")).done();
-        let frozen = [4, 8].map(|its| doomed.run(&format!("balance {its}")).done()["frozen"] == true);
+        let frozen = [4, 8, 12].map(|its| doomed.run(&format!("balance {its}")).done()["frozen"] == true);
         (active_version(&doomed.net.folder), frozen)
     };
     doomed.run("account freeze 4 --member 0").done();
-    assert_eq!(lose(&mut doomed, "first.json"), (FormatVersion::V3, [false, false]));
+    let key = doomed.run("keygen --out new.key").done()["public_key"].take();
+    doomed.run(&format!("account rekey 12 --public-key {} --member 0", key.as_str().unwrap())).done();
+    assert_eq!(lose(&mut doomed, "first.json"), (FormatVersion::V3, [false; 3]));
     doomed.run("account freeze 8 --member 0").done();
     doomed.run("upgrade now --to 4 --timeout 120").done();
-    assert_eq!(lose(&mut doomed, "second.json"), (FormatVersion::V4, [false, true]));
+    assert_eq!(lose(&mut doomed, "second.json"), (FormatVersion::V4, [false, true, true]));
+    assert_ne!(doomed.run("balance 12").done()["key"], key);
 }
 
 /// Release 0.7.0 leaves the file `orders` as it is, which the test does by putting a copy back.
@@ -564,4 +567,52 @@ fn known_bug_a_loss_undoes_an_accounts_key_that_no_validator_remembers() {
     ALL.iter().for_each(|its| _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))));
     doomed.recover(&ALL);
     assert_eq!(doomed.run("balance 8").done()["key"], key, "the replaced key is back");
+}
+
+/// A known issue. A validator keeps one proof for each subject, and the undone unfreeze has taken the place of the freeze.
+#[test]
+#[should_panic(expected = "the second loss lifts the freeze")]
+fn known_bug_a_second_loss_undoes_a_freeze_whose_unfreeze_the_first_has_undone() {
+    let mut doomed = Doomed::start();
+    let move_backups = |doomed: &Doomed, from: &str, to: &str| {
+        for its in ALL {
+            let [from, to] = [from, to].map(|name| doomed.net.folder.path(format!("{name}-{its}")));
+            fs::remove_dir_all(&to).ok();
+            fs::rename(from, to).unwrap();
+        }
+    };
+    move_backups(&doomed, "backup", "older");
+    doomed.run("account freeze 4 --member 0").done();
+    let paid = doomed.pay(2)["height"].take();
+    doomed.back_up(&paid);
+    doomed.run("account unfreeze 4 --member 0").done();
+    doomed.await_height(&doomed.pay(3)["height"]);
+    doomed.recover(&ALL);
+    assert_eq!(doomed.run("balance 4").done()["frozen"], true);
+    doomed.await_height(&doomed.pay(4)["height"]);
+    doomed.net.processes.kill_all();
+    move_backups(&doomed, "older", "backup");
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    let proposed = doomed.run("recover propose second.json --accept-loss").done();
+    assert!(proposed["undone"]["salvage"]["orders"].is_array(), "the second loss lifts the freeze");
+}
+
+/// A known issue. The only file `orders` is from before the first loss, so nothing shows whether that has kept the freeze.
+#[test]
+#[should_panic(expected = "the second loss lifts the freeze")]
+fn known_bug_a_second_loss_undoes_a_freeze_if_no_validator_has_noted_the_first() {
+    let mut doomed = Doomed::start();
+    doomed.run("account freeze 4 --member 0").done();
+    await_orders(&doomed.net.folder, 3);
+    let orders = |doomed: &Doomed, its: u16| doomed.net.folder.path(format!("validator-{its}/orders"));
+    let earlier = fs::read(orders(&doomed, 3)).unwrap();
+    doomed.recover(&ALL);
+    assert_eq!(doomed.run("balance 4").done()["frozen"], true);
+    doomed.await_height(&doomed.pay(2)["height"]);
+    doomed.net.processes.kill_all();
+    (0..3).for_each(|its| _ = fs::remove_file(orders(&doomed, its)));
+    fs::write(orders(&doomed, 3), earlier).unwrap();
+    doomed.recover(&ALL);
+    assert_eq!(doomed.run("balance 4").done()["frozen"], true, "the second loss lifts the freeze");
 }

@@ -16,6 +16,7 @@ const PAGES_MAX: usize = 256;
 pub enum Step {
     Order(Box<OrderProof>),
     /// Only replaced keys prove it, and too few members hold it. So a liar with those keys could have made it up.
+    /// Or it is an account's key whose block an earlier loss has given up.
     Doubted(Box<OrderProof>),
     /// The loss of this handoff has kept these.
     Loss(Box<Handoff>, Salvage),
@@ -40,7 +41,9 @@ pub async fn gather(
                     continue;
                 }
             };
-            let header = proof.header().filter(|_| !proof.is_given_up_on(known));
+            // An undone key may have displaced the proof of the one in force, so it is doubted, which freezes its account.
+            let is_key = matches!(proof.subject(), Some(OrderSubject::Key(_)));
+            let header = proof.header().filter(|_| is_key || !proof.is_given_up_on(known));
             let Some(block) = header.map(Header::hash) else { continue };
             let (holders, copies) = shown.entry((proof.rank(), block, encode(&proof.inclusion))).or_default();
             if members.has(*validator) {
@@ -55,7 +58,7 @@ pub async fn gather(
         let is_attested = holders.len() > members.liars_max();
         let believed = copies.iter().find(|proof| is_attested || proof.holds_on(known));
         let proof = believed.or_else(|| copies.iter().find(|proof| proof.is_sealed_on(&unpinned)))?;
-        Some((Box::new(proof.clone()), believed.is_some()))
+        Some((Box::new(proof.clone()), believed.is_some() && !proof.is_given_up_on(known)))
     };
     let mut proofs = Vec::from_iter(shown.into_values().filter_map(judge));
     proofs.sort_by_cached_key(|(proof, _)| proof.rank_on(network, handoffs));

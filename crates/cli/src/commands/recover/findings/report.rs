@@ -37,7 +37,10 @@ impl Findings {
         }
         for order in self.doubted_orders().iter().filter(|its| !decision.undone.salvage.orders.contains(its))
         {
-            text += &format!("\nnot kept    {}, which only replaced keys prove", order_text(order));
+            text += &format!(
+                "\nnot kept    {}, which only replaced keys or undone blocks prove",
+                order_text(order)
+            );
         }
         if let leavers @ 1.. = decision.undone.salvage.leavers.len() {
             let left = Committee::new(self.signers.committee().size().saturating_sub(leavers).max(1));
