@@ -298,6 +298,28 @@ fn known_bug_another_drafter_does_not_cover_a_loss_that_very_few_have_sealed() {
     assert_eq!(next_member_with(1), 5, "validators refuse the draft");
 }
 
+/// A decision that ends two epochs names the same generations twice, so the certified chain has passed those already.
+#[test]
+fn a_draft_covers_a_half_sealed_loss_that_supersedes_a_generation_again() {
+    let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
+    let mut first = findings.draft(true, 0);
+    first.undone.generations = vec![GenerationMark([7; 8])];
+    let (epoch, parent, keys) = (findings.epochs.current(), Digest([1; 32]), TestNetwork::new(1, 1, 0));
+    let mut next = EpochConfig { number: epoch.epoch.next(), ..epoch.config.clone() };
+    next.follow_by(&epoch.config, &parent, first.proposal().recovery());
+    let (generation, next_epoch) = (epoch.config.generation, Some(next.into()));
+    let header = Header { parent, epoch: epoch.epoch, generation, next_epoch, ..findings.certified.clone() };
+    let slot = Slot { kind: SEAL, round: first.round(), sequence: Sequence(1) };
+    let statement = Statement { slot, subject: parent, claim: epoch.claim_of(&header) };
+    let seal = |its| (its, epoch.sign(its, &keys.key(TestKey::Validator(its)), statement).signature);
+    let certificate = Quorum { statement, signatures: [0, 1, 2].map(ValidatorId).map(seal).into() };
+    for view in findings.views.iter_mut().take(2) {
+        view.engine.sealed_headers = Some(vec![hex::encode(encode(&header))]);
+    }
+    findings.epochs = findings.epochs.branch(&[Handoff { header, certificate }]).unwrap();
+    assert!(findings.draft(true, 0).loss().unwrap().covers(&first.loss().unwrap()));
+}
+
 /// Validator 2 names block 11, and shows no headers for it.
 fn beside_a_bare_seal() -> Findings {
     let mut views = vec![view(0, 9, 0, 9), view(1, 9, 0, 9), view(2, 9, 2, 11), view(3, 9, 0, 9)];

@@ -37,7 +37,10 @@ impl Findings {
         let passed = |chain: &EpochChain| chain.handoffs().generations_passed().collect::<BTreeSet<_>>();
         let sealed = self.sealed_losses();
         let superseded = sealed.iter().flat_map(|loss| loss.supersedes.iter().copied());
-        let known: BTreeSet<_> = self.lost.iter().flat_map(passed).chain(superseded).collect();
+        let known: BTreeSet<_> = self.lost.iter().flat_map(passed).collect();
+        // Validators build on a sealed loss only if all of its generations are named again, even those that are passed.
+        let generations: BTreeSet<_> =
+            known.difference(&passed(&self.epochs)).copied().chain(superseded).collect();
         let protocol = (self.certified.next_epoch.as_ref())
             .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
         let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
@@ -74,7 +77,7 @@ impl Findings {
                 .map(|loss| loss.next_member)
                 .chain(self.lost.iter().map(|lost| lost.current().committee().numbers() as u16))
                 .fold(committee.numbers() as u16, u16::max),
-            generations: known.difference(&passed(&self.epochs)).copied().collect(),
+            generations: generations.into_iter().collect(),
             crash_epoch: self.gives_up_crash_epoch(base),
             protocol: furthest
                 .filter(|lost| lost.current().config.protocol != protocol)
