@@ -15,3 +15,6 @@
 Each run made 27,000 payments over 900 connections, on a machine of 32 cores with a load of about 220. No test shows this gain.
 
 **What is left.** A profile without the kernel's share had no function above 6%, so there was no further single cause to remove. `scripts/known-issues/open/adapter_takes_more_processor_time_than_0_7.py` shows the rest, which was 25 to 36% in three runs.
+
+**The rate.** `adapter_speed --rate 20000 --seconds 10` ran three times after the fix, at a load of 40 to 70. Two runs kept up, with a p99 of 170 and 646 ms. The third ended when a payment got 503, since the adapter's client had refused a read as `busy`.
+At a load of about 220, most runs at 5,000 a second ended without a result, before the fix and after it. The one whose output was kept had the same `busy`. The read is probably that of a new payer's account. That was not traced, nor compared with 0.7.0, which cannot run the benchmark's network.
