@@ -14,6 +14,9 @@ It now drops every proof whose block the lost chain has given up. The earlier lo
 **A bug of the first fix,** which a model found on real processes. An account got two new keys, and a loss undid the second. A validator keeps only the last proof, so a loss to older backups then brought the account's first key back.
 The proof of an undone key now freezes its account, and is listed as `not kept`.
 
+**A bug of the second fix,** which the same model found. A retirement clears the leaver's client certificates, so the next start took its last post for overtaken, and forgot it. A loss that needed the leaver then listed a withdrawn certificate again.
+A start no longer compares that part of a leaver's record. `a_restart_after_a_retirement_forgets_no_post_of_the_leaver` failed without this.
+
 **What is left.** The same model showed two older cases, which have expected failures in `decisions.rs`. An undone unfreeze has displaced the proof of its freeze, or no surviving file has noted the first loss. Freezing on such proofs would put an order into force that the first loss may have undone, which is the bug above.
 Keeping the displaced proofs too should cure the first case. We had no time to try it.
 

@@ -84,6 +84,10 @@ impl Orders {
                         present.update(Contact::clone(parts));
                     }
                 }
+                // A retirement has cleared this part, and a loss may give the seat back.
+                if ledger.roster().departures.iter().any(|its| its.member == member) {
+                    kept.client_certificates.clone_from(&present.client_certificates);
+                }
                 kept != present
             }
             _ => false,

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use super::motion::*;
 use super::post::contact_at;
-use crate::failure::Failure;
+use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::motion_file::Business;
@@ -123,17 +123,29 @@ async fn carry(
     if !summary.success {
         return Err(Failure::refused(Outcome::Lapsed.name(), "another motion has just come first"));
     }
-    // The motion is carried, so a short stall must not end the command.
-    let deadline = Instant::now() + patience;
-    let epoch = loop {
-        match epoch_in_force(client).await {
-            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            epoch => break epoch?,
-        }
-    };
+    let epoch = await_carried(patience, async || epoch_in_force(client).await).await?;
     let text = format!("in force in epoch {epoch}: the motion to {}", motion.describe());
     let report = Report::new(text, json!({ "member": motion.member, "epoch": epoch }));
     Ok(motion.consequences(members).into_iter().fold(report, Report::followed_by))
+}
+
+/// The motion is carried, so a short stall must not end the command, and a long one must not read as "nothing was sent".
+async fn await_carried(
+    patience: Duration,
+    epoch_in_force: impl AsyncFn() -> Result<EpochNumber, Failure>,
+) -> Result<EpochNumber, Failure> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match epoch_in_force().await {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            Err(failure) if failure.exit() == Exit::NotNow => {
+                let message = "the motion is carried, but the network has not shown it in force yet. See `member list`, \
+                               and run an admission again with the same name";
+                return Err(Failure::unknown("unknown", message));
+            }
+            epoch => return epoch,
+        }
+    }
 }
 
 async fn epoch_in_force(client: &Client) -> Result<EpochNumber, Failure> {
@@ -200,4 +212,15 @@ async fn start(
         format!("validator {member} votes, and {runner}"),
         json!({ "state": "voting", "pid": pid }),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stall_after_the_motion_does_not_say_that_nothing_was_sent() {
+        let stalled = async || Err(Failure::not_now("behind", "no quorum"));
+        assert_eq!(await_carried(Duration::ZERO, stalled).await.unwrap_err().exit(), Exit::Unknown);
+    }
 }

@@ -145,3 +145,23 @@ fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number(
     net.folder.run("recover submit keep.json").done();
     assert_eq!(net.folder.run("balance 1").done()["balance"], 1002);
 }
+
+/// A retirement takes the leaver's clients off its record, which is no later post.
+#[test]
+fn a_restart_after_a_retirement_forgets_no_post_of_the_leaver() {
+    let mut doomed = Doomed::start();
+    let certificate = rcgen::generate_simple_self_signed(["client".into()]).unwrap().cert.pem();
+    doomed.net.folder.write("client.pem", &certificate);
+    doomed.run("member post --member 3 --client-certificates client.pem").done();
+    doomed.run("member now --retire 3 --successor 0").done();
+    for amount in [2, 3] {
+        doomed.pay(amount);
+        doomed.net.processes.kill_all();
+        start(&mut doomed.net, &[0, 1, 2]);
+    }
+    doomed.pay(4);
+    doomed.net.processes.kill_all();
+    doomed.restore(&[0, 1, 2]);
+    let kept = &propose(&doomed.net.folder, "undo.json", 3)["undone"]["salvage"]["orders"];
+    assert!(kept[0][1]["post"]["client_certificates"][0].is_string(), "{kept}");
+}

@@ -9,6 +9,7 @@
 //! | `own disks`, `no answer` | These validators have forgotten nothing, and these could not be asked. |
 //! | `given up` | These validators are on a chain that an earlier recovery gave up. The decision builds on the latest recovery that any validator holds, however short its chain. |
 //! | `lost` | The validators remember a later epoch or recovery than any of them holds, so a loss is certain. |
+//! | `activation` | The activation of this version is pending, even if it was cancelled later. |
 //! | `risk` | This says what it would take for a receipt to be undone. |
 
 use serde_json::json;
@@ -27,6 +28,11 @@ impl Findings {
             "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
             "may_reuse_accounts": doubt.is_some(),
         });
+        Report::new(self.text(decision), json)
+    }
+
+    pub(super) fn text(&self, decision: &Decision) -> String {
+        let (base, doubt) = (decision.base, self.doubt_of_numbers(decision));
         let next = decision.undone.next_account;
         let check = |doubt| {
             format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
@@ -50,6 +56,13 @@ impl Findings {
                 left.liars_max()
             );
         }
+        if let Some(version) = self.activation_pending().filter(|_| decision.accepts_loss)
+            && decision.undone.version < Some(version)
+        {
+            text += &format!(
+                "\nactivation  that of version {version} is pending, even if it was cancelled later"
+            );
+        }
         if let rekeyed @ [_, ..] = &self.rekeyed_by_base(decision)[..] {
             text += &format!(
                 "\ntwo steps   its last block gives new keys to validators that the quorum needs: {}. After `submit`, they \
@@ -57,7 +70,14 @@ impl Findings {
                 list(rekeyed)
             );
         }
-        Report::new(text, json)
+        text
+    }
+
+    /// No header shows it, so this is the word of the validators that hold the certified block.
+    fn activation_pending(&self) -> Option<FormatVersion> {
+        let holders = self.views.iter().filter(|view| view.engine.height >= self.certified.height);
+        let mut versions = holders.filter_map(|view| view.engine.versions.as_ref());
+        versions.find(|its| its.needed.is_some()).map(|its| its.active.next())
     }
 
     /// What is known, and what cannot be.

@@ -83,12 +83,23 @@ impl Findings {
         let mut leavers = sealed.as_ref().unwrap_or(&self.epochs.current().config).leavers();
         let (retired, pending) = (lost.current().committee().retired(), lost.current().config.leavers());
         let retired = retired.iter().map(|member| Leaver { member, successor: self.successor_of(member) });
-        for leaver in retired.chain(pending) {
+        for leaver in retired.chain(pending).chain(self.leavers_waiting_on(lost)) {
             if members.has(leaver.member) && leavers.iter().all(|its| its.member != leaver.member) {
                 leavers.push(leaver);
             }
         }
         salvage.leavers = self.leavers_spared(leavers, voters, model);
+    }
+
+    /// Those whose retirements have receipts, but came too late for the last handoff of the `lost` chain.
+    fn leavers_waiting_on(&self, lost: &EpochChain) -> impl Iterator<Item = Leaver> {
+        self.later_steps().filter_map(move |step| {
+            let Step::Order(proof) = step else { return None };
+            let OrderSubject::Seat(member) = proof.subject()? else { return None };
+            let is_waiting = proof.header()?.epoch >= lost.current().epoch
+                && proof.place_on(lost.network(), lost.handoffs()) == GenerationPlace::Current;
+            is_waiting.then(|| Leaver { member, successor: self.successor_of(member) })
+        })
     }
 
     /// The `leavers` without whom the `voters` stay a quorum. Two members stay, since one alone could admit no other.

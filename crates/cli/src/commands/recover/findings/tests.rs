@@ -1,4 +1,4 @@
-use switchyard_engine::Turn;
+use switchyard_engine::{Turn, Versions};
 
 use super::undone::ACCOUNTS_ON_HEARSAY_MAX;
 use super::*;
@@ -535,4 +535,45 @@ fn known_bug_a_loss_brings_back_a_leaver_that_its_quorum_needs() {
     let leavers = vec![Leaver { member: ValidatorId(2), successor: None }];
     let kept = findings.leavers_spared(leavers, [0, 1, 2].map(ValidatorId).into(), FaultModel::Crash);
     assert!(!kept.is_empty(), "the leaver has its seat again");
+}
+
+/// All five validators answer, and none remembers the end of the epoch in which member 0 has given this order.
+fn salvage_before_the_handoff_of(order: MemberOrder) -> Salvage {
+    let mut findings = findings(5, FaultModel::Byzantine, (0..5).map(|its| view(its, 9, 0, 9)).collect());
+    (findings.signers.version, findings.certified.epoch) = (FormatVersion::V4, findings.signers.epoch);
+    findings.orders.push(proof_of(&findings, ValidatorId(0), order));
+    findings.draft(true, 0).undone.salvage
+}
+
+#[test]
+fn a_loss_keeps_a_retirement_that_was_waiting_for_its_epoch_to_end() {
+    let (member, successor) = (ValidatorId(3), Some(ValidatorId(1)));
+    let motion = MembershipMotion { number: 0, member, change: MembershipChange::Retire { successor } };
+    let order = MemberOrder::ChangeMembers(Approved { motion, approvals: Vec::new() }.into());
+    assert_eq!(salvage_before_the_handoff_of(order).leavers, [Leaver { member, successor }]);
+}
+
+/// A known issue. Only handoffs prove members' keys to the drafter.
+#[test]
+#[should_panic(expected = "the new key is undone")]
+fn known_bug_a_loss_undoes_an_operator_key_that_was_waiting_for_its_epoch_to_end() {
+    let (member, key) = (ValidatorId(3), SecretKey::from_seed(&[9; 32]).public_key());
+    let motion = OperatorChange { number: 0, member, key };
+    let order = MemberOrder::ChangeOperator(Approved { motion, approvals: Vec::new() }.into());
+    assert_eq!(salvage_before_the_handoff_of(order).operator_keys, [(member, key)], "the new key is undone");
+}
+
+#[test]
+fn a_loss_lists_an_activation_that_is_pending_at_its_base() {
+    let is_listed = |needed, accepts_loss| {
+        let mut views = vec![view(0, 9, 0, 9)];
+        let (active, runs) = (FormatVersion::V3, FormatVersion::V4);
+        views[0].engine.versions = Some(Versions { active, runs, ready: Vec::new(), needed });
+        let findings = findings(4, FaultModel::Byzantine, views);
+        findings.text(&findings.draft(accepts_loss, 0)).contains("version 4 is pending")
+    };
+    assert_eq!(
+        [is_listed(Some(4), true), is_listed(None, true), is_listed(Some(4), false)],
+        [true, false, false]
+    );
 }
