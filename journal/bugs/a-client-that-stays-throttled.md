@@ -2,7 +2,7 @@
 
 **Found by** a model that traced [a large drill](../measurements/why-four-large-drills-are-late.md). It is still open, and release 0.7.0 has the same code.
 
-**How it showed.** After a pause of two seconds, `full/hotstuff-liars-scheming` committed 5,000 to 14,000 of its 20,000 transfers a second while cores were idle. Waits grew to 14 s.
+**How it showed.** After a pause of two seconds, `full/hotstuff-liars-scheming` mostly committed 5,000 to 14,000 of its 20,000 transfers a second while cores were idle. Waits grew to 14 s.
 
 **Cause.** A client keeps a window of submissions (`crates/client/src/backlog.rs`). Each `busy` takes one place away, and eight receipts add one. Validators said `busy` 95,730 times in that run, against 401,268 receipts, so the window stayed at its floor.
 

@@ -63,10 +63,10 @@ Without any of these pauses, six of the eight would still have been late, even i
 
 This is from one such run too. **The backlog waits in the drill's client, and not in the validators.**
 
-Rounds ran at about 7.7 a second before the backlog and 7.2 a second during it, and only two were lost after the fourteenth second. A round makes one block unless it has over 2,000 transfers, so few blocks a second are usual here.
-But the blocks were nearly empty. Those from 31 to 34 s mostly held 100 to 1,200 transfers, although over 100,000 waited and one proposal had taken 9,500 before.
+Rounds ran at about 7.7 a second before the backlog and 7.2 a second during it, and only two were lost after the fifteenth second. A round makes one block unless it has over 2,000 transfers, so few blocks a second are usual here.
+But the blocks were nearly empty. Those from 31 to 34 s mostly held 100 to 1,200 transfers, although over 40,000 waited and one proposal had taken 9,500 before.
 
-Three rounds of 0.4 to 0.7 s, from 13.4 to 15.2 s, made validators say `busy`. From 18 s on, the payments of all members waited equally long, to within a tenth, as they do in one queue.
+Three rounds of 0.4 to 0.7 s, from 13.4 to 15.2 s, made validators say `busy`. From 20 s on, the payments of all members waited equally long, to within a tenth, as they do in one queue.
 The drill sends everything through one client, whose window [then stays at its floor](../bugs/a-client-that-stays-throttled.md).
 
 ## What is not known
