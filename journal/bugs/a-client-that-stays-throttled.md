@@ -4,18 +4,33 @@
 
 **How it showed.** After a pause of two seconds, `full/hotstuff-liars-scheming` mostly committed 5,000 to 14,000 of its 20,000 transfers a second while cores were idle. Waits grew to 14 s.
 
-**Cause.** A client keeps a window of submissions (`crates/client/src/backlog.rs`). Each `busy` takes one place away, and eight receipts add one. Validators said `busy` 95,730 times in that run, against 401,268 receipts, so the window stayed at its floor.
+It takes neither liars nor many validators. With round trips of 300 ms between four regions in `slow.toml`, this drill broke `progress` among four validators and among seven:
 
-The floor is 1,000 places and the receipts of the last 250 ms, which is meant to be a usual wait. While payments take less than that, the window can grow without limit whatever validators say.
-If they take longer, the rate settles near 1,000 divided by the excess. Among 16 liars `hotstuff` needs about 0.3 to 0.5 s, which gives rates like the drill's.
+```sh no-run
+switchyard-drill run --validators 4 --protocol hotstuff --faults pause-all --rate 12000 --seconds 25 --wan slow.toml --seed 1
+```
 
-The record does not hold the window, so this is inferred from the waits, the counts of `busy` and the test. Why honest validators went on saying `busy` was not traced.
-It is likely that the client's payments kept moving to stand-ins, whose windows of admission were still narrow.
+After the pause of 3 s it settled about 3,000 transfers a second, and took 20 s to regain the load's rate. It then reached 27,000. At a load of 5,000 the backlog stayed small, and was gone in about 5 s.
 
-**Why it is not fixed.** The floor would have to follow the network's wait.
+**Cause.** A client keeps a window of submissions (`crates/client/src/backlog.rs`), which new ones pass until 25,000 are open. Each `busy` takes one place away, so a pause closes the window as an overload does. Two things keep it narrow:
 
-- If it followed the present wait, it would always equal the number of places in use. The window could then never shrink, and [an overload would feed itself](../decisions/overload-fed-itself.md) again.
-- If it followed the wait before the backlog, it would gain little, since that was about 0.3 s in this drill.
-- A longer fixed time lets every client press harder in a true overload. Only runs at the night's load could show what that costs, and we had none.
+- Eight receipts add one place. So it needs six waits to double, which is 5 s if a payment takes 0.8 s.
+- If `busy` keeps coming, it stays at its floor of 1,000 places and the receipts of the last 250 ms. That time is meant to be a usual wait. If payments take longer, the rate settles near 1,000 divided by the excess.
 
-**Test.** `backlog::tests::nor_does_it_where_payments_take_half_a_second` is expected to fail. Its client reaches 7,064 of 20,000 submissions a second.
+In the large drill, validators said `busy` 95,730 times against 401,268 receipts, and `hotstuff` needed about 0.3 to 0.5 s. The record does not hold the window, so its size is inferred.
+Why honest validators went on saying `busy` was not traced. It is likely that payments kept moving to stand-ins, whose windows of admission were still narrow.
+
+**What we tried.** A submission that ended with no `busy` since it got its place added a whole place, so that the window doubled with each wait. Each figure is one run on a crowded machine, with an unoptimised client.
+
+| Drill | As it is | With doubling |
+|---|---|---|
+| The one above: median wait | 6.6 s | 1.2 s |
+| The same among seven for 20 s: median wait | 16.3 s | 13.4 s |
+| Ten validators on one core, offered 16,000 a second: answers of `busy` | 55,931 | 105,471 |
+| The same: median wait | 15.0 s | 13.4 s |
+
+So it cured only the first cause, and nearly doubled the refusals in a true overload. Refusals are how [an overload once fed itself](../decisions/overload-fed-itself.md) at the night's load, where we could not run it. We took it out again.
+
+The floor cannot simply follow the present wait. It would then always equal the number of places in use, and the window could never shrink.
+
+**Tests.** Two tests in `backlog.rs` are expected to fail, one for each cause. Both say that the client is throttled.

@@ -67,7 +67,7 @@ Rounds ran at about 7.7 a second before the backlog and 7.2 a second during it, 
 But the blocks were nearly empty. Those from 31 to 34 s mostly held 100 to 1,200 transfers, although over 40,000 waited and one proposal had taken 9,500 before.
 
 Three rounds of 0.4 to 0.7 s, from 13.4 to 15.2 s, made validators say `busy`. From 20 s on, the payments of all members waited equally long, to within a tenth, as they do in one queue.
-The drill sends everything through one client, whose window [then stays at its floor](../bugs/a-client-that-stays-throttled.md).
+The drill sends everything through one client. At about 17 s its backlog passed the 25,000 from which new submissions queue too, and the blocks shrank just then. Its window [stayed near its floor](../bugs/a-client-that-stays-throttled.md).
 
 ## What is not known
 

@@ -183,10 +183,24 @@ mod tests {
         assert!(held.len() as f64 / wait.as_secs_f64() > 100_000.0);
     }
 
+    /// A known issue. A pause of the network has left few places, and nobody is told `busy` any more.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the client is throttled")]
+    async fn places_soon_return_after_a_pause_where_payments_take_a_second() {
+        let backlog = Backlog::new();
+        let mut held = fill(&backlog, 2 * PLACES_MIN);
+        for _ in 0..10 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            held.clear();
+            held.extend(free_places(&backlog));
+        }
+        assert!(held.len() >= 12_000, "the client is throttled to {} a second", held.len());
+    }
+
     /// A known issue. Submissions end in ten even steps to each wait, as they do when blocks follow each other.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "the client is throttled")]
-    async fn nor_does_it_where_payments_take_half_a_second() {
+    async fn refusals_do_not_throttle_the_client_where_payments_take_half_a_second() {
         let (backlog, step) = (Backlog::new(), Duration::from_millis(50));
         let mut held = std::collections::VecDeque::from_iter([(); 10].map(|()| Vec::new()));
         drop(fill(&backlog, 0));
