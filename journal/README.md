@@ -169,6 +169,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [`recover` took a chain of replaced keys for the true one](bugs/recover-believed-a-chain-of-replaced-keys.md)
 - [`rent` and `rent ` both paid](bugs/a-name-with-a-space-at-its-end.md)
 - [`status` hid that a validator's rejoins had run out](bugs/status-hid-that-rejoins-had-run-out.md)
+- [`status` missed a stall of the clocks, and reported one that was none](bugs/status-misjudged-the-clocks.md)
 - [`status` said that a transfer could settle when none could](bugs/status-that-was-green-too-soon.md)
 - [`submit` called bytes a conflict that then settled](bugs/a-conflict-over-claims-was-not-final.md)
 - [`submit` reported a device's lasting refusal as passing](bugs/a-files-device-error-said-try-again.md)
@@ -190,6 +191,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A checkpoint that was newer than the backups stalled a recovery](bugs/a-checkpoint-newer-than-the-backups.md)
 - [A client paid on a given-up chain if the new machines paused for two seconds](bugs/slow-new-machines-lost-to-old-ones.md)
 - [A client paid on a given-up chain, although it could reach a new machine](bugs/an-old-quorum-ended-the-look.md)
+- [A client that stays throttled](bugs/a-client-that-stays-throttled.md)
 - [A client that was bound to one validator never finished an unnamed payment](bugs/a-bound-client-never-signed-anew.md)
 - [A client's own parts outlived a loss](bugs/own-parts-outlived-a-loss.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A closed statement gained rows](bugs/a-closed-statement-gained-rows.md)
@@ -279,6 +281,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A loss kept an unfreeze without the new key before it](bugs/a-kept-unfreeze-let-a-leaked-key-pay.md)
 - [A loss left a network of one member](bugs/a-loss-left-one-member.md)
 - [A loss let withdrawn clients back in](bugs/a-loss-let-withdrawn-clients-back-in.md)
+- [A loss put orders into force that were no longer in force](bugs/a-loss-brought-back-an-undone-order.md)
 - [A loss silently dropped a freeze whose sealers had replaced their keys](bugs/new-validator-keys-dropped-kept-orders.md)
 - [A loss that kept a validator key left no quorum](bugs/a-kept-key-left-no-quorum.md)
 - [A loss that went back to version 1 outdated no id](bugs/a-loss-back-to-version-1.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
@@ -335,9 +338,11 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A plot that honest validators escaped](bugs/a-plot-that-honest-validators-escaped.md)
 - [A prepared proposal from the future stalled the chain](bugs/a-prepared-proposal-from-the-future.md)
 - [A pruned validator threw its ledger away for a page of names](bugs/a-pruned-log-threw-its-ledger-away.md)
+- [A quorum of old machines overruled the newest checkpoint](bugs/old-machines-overruled-a-checkpoint.md)
 - [A read took another network's word](bugs/the-word-of-another-network.md)
 - [A reader got no statement up to now on an idle network](bugs/no-statement-for-a-reader-on-an-idle-network.md)
 - [A readmission under wrong clocks stalled the next restart](bugs/a-readmission-under-slow-clocks.md)
+- [A reboot let an adapter's restored files pass](bugs/a-reboot-let-an-adapter-s-restored-files-pass.md)
 - [A receipt that was out of reach was called pruned](bugs/a-receipt-out-of-reach-was-called-pruned.md)
 - [A recent account could be of any age](bugs/a-recent-account-from-the-genesis.md)
 - [A recovery across a switch to `raft`](bugs/a-recovery-across-a-switch-to-raft.md)
@@ -354,8 +359,10 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A restart forgot the room of busy origins](bugs/leases-were-lost-at-a-restart.md)
 - [A restart in one spell of fast clocks let the next move block time](bugs/a-second-spell-of-fast-clocks.md)
 - [A restore under a running adapter paid its keys again](bugs/a-restore-under-a-running-adapter.md)
+- [A restored validator dropped every offer of a snapshot](bugs/a-restored-validator-dropped-every-offer.md)
 - [A retired member bore witness to a bank's account](bugs/a-retired-member-bore-witness.md)
 - [A retry paid lines that release 0.4.0 had retried under another name](bugs/old-refusals-were-retried-unchecked.md)
+- [A return in another currency than its original was paid](bugs/a-return-in-another-currency-was-paid.md)
 - [A reused name stopped the inquiry](bugs/a-reused-name-stopped-the-inquiry.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A revocation list was ignored for the encoding of a name](bugs/revocation-lists-with-another-spelling.md)
 - [A revoked authority kept its posted and listed clients](bugs/revoked-authorities-kept-their-listed-clients.md)
@@ -365,6 +372,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A scrub that started over](bugs/a-scrub-that-started-over.md)
 - [A second drafter could not build on a half-sealed loss](bugs/a-second-drafter-left-out-a-half-sealed-loss.md)
 - [A second loss dropped what the first had kept](bugs/a-second-loss-dropped-what-the-first-had-kept.md)
+- [A second loss hid the first from an older checkpoint](bugs/a-second-loss-hid-the-first-from-a-checkpoint.md)
 - [A second loss listed a placeholder as an undone newcomer's key](bugs/a-placeholder-for-an-undone-newcomers-key.md)
 - [A second recovery took the chain that the first gave up](bugs/a-second-recovery-took-the-given-up-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A short pause of the only holder fails a read](bugs/a-short-pause-of-the-only-holder.md)
@@ -399,8 +407,10 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A validator rejoined although the decision named it](bugs/a-rejoin-beside-a-late-decision.md)
 - [A validator that held only kept blocks halted after a loss](bugs/a-halt-over-empty-proposals.md)
 - [A validator that moved to another port stayed without UDP](bugs/a-new-port-kept-udp-off.md)
+- [A validator that was down hid a wrong clock](bugs/a-dead-validator-hid-a-wrong-clock.md)
 - [A validator voted on restored files without syncing them](bugs/restored-files-were-never-synced.md)
 - [A validator with a gap called a paid accept pending](bugs/a-gap-passed-for-pending.md)
+- [A wiped validator gave a receipt of 61 KB](bugs/a-wiped-validator-gave-a-receipt-of-61-kb.md)
 - [A withdrawal reordered a stream](bugs/a-withdrawal-reordered-a-stream.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A wrong PIN was offered again and again](bugs/a-wrong-pin-was-offered-again.md)
 - [Accepting somebody else's accepted hold was reported as settled](bugs/another-payees-accept-passed-for-a-repeat.md)
@@ -433,9 +443,11 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An adapter refused a repeat once the money had a name](bugs/a-repeat-was-refused-once-money-had-a-name.md)
 - [An adapter that could not pay said that it was ready](bugs/a-cut-off-adapter-said-that-it-was-ready.md)
 - [An adapter took the keys back from its standby](bugs/an-adapter-took-the-keys-back-from-its-standby.md)
+- [An adapter's feed refused kept cursors after a recovery](bugs/an-adapter-s-feed-refused-kept-cursors.md)
 - [An adapter's key could hang for good](bugs/an-adapter-s-key-hung-for-good.md)
 - [An adapter's look-up gave another account's payment](bugs/a-look-up-gave-another-account-s-payment.md)
 - [An adapter's lost messages](bugs/an-adapter-s-lost-messages.md)
+- [An adapter's processor time grew](bugs/an-adapter-s-processor-time-grew.md)
 - [An adapter's receipt from before the upgrade showed other callers' lines](bugs/an-old-receipt-showed-other-callers-lines.md)
 - [An adapter's slow start after a kill](bugs/an-adapter-s-slow-start-after-a-kill.md)
 - [An adapter's torn backup paid twice](bugs/an-adapter-s-torn-backup.md)
@@ -453,6 +465,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An audit called an archive valid that had lost objects](bugs/an-audit-passed-over-lost-objects.md)
 - [An audit counted the money after its last block](bugs/an-audit-counted-money-too-late.md)
 - [An earlier try of a join took effect after a refusal](bugs/an-earlier-try-outlived-a-refusal.md)
+- [An empty survey kept a payment's witnesses away](bugs/an-empty-survey-kept-a-payment-waiting.md)
 - [An enquiry called a rejected payment pending after a loss](bugs/an-enquiry-called-an-undone-rejection-pending.md)
 - [An enquiry confirmed another payment](bugs/an-enquiry-confirmed-another-payment.md)
 - [An enquiry kept a hold's rejection through two losses](bugs/an-enquiry-kept-a-rejection-through-two-losses.md)
@@ -460,6 +473,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An expired spare certificate made a validator unready](bugs/a-spare-certificate-made-a-validator-unready.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)
+- [An interrupted recovery forced the members to accept a loss](bugs/an-interrupted-recovery-forced-a-loss.md)
 - [An invoice that a retry had paid was reported as unpaid](bugs/answers-that-left-out-a-retry.md)
 - [An issue that a mended retry had settled was issued again](bugs/a-mended-issue-was-issued-again.md)
 - [An issue that was run again under a new issuer issued twice](bugs/a-new-issuer-issued-again.md)
@@ -484,6 +498,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An undone retirement shut the member's clients out](bugs/an-undone-retirement-shut-clients-out.md)
 - [An unnamed payment that was first tried under a fast clock hung for as long](bugs/a-signing-from-a-fast-clock-was-stored.md)
 - [An unused decision vouched for keys that were replaced later](bugs/a-decision-vouched-for-replaced-keys.md)
+- [An upgraded adapter paid a key that 0.7.0 had forgotten](bugs/an-upgraded-adapter-paid-a-forgotten-key.md)
 - [An upgraded adapter stopped paying](bugs/an-upgraded-adapter-stopped-paying.md)
 - [Another currency's pause stopped a file](bugs/another-currencys-pause-stopped-a-file.md)
 - [Another day's payment passed for a repeat](bugs/another-day-s-payment-passed-for-a-repeat.md)
@@ -570,6 +585,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Pauses that were taken for something else](bugs/pauses-taken-for-something-else.md)
 - [Posts could crowd freezes and new keys out of a decision](bugs/posts-crowded-freezes-out-of-a-decision.md)
 - [Python and another cut of an old list](bugs/python-and-another-cut-of-an-old-list.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
+- [Python refused the receipt of a settled line whose block was pruned](bugs/python-refused-a-pruned-line.md)
 - [Python's client could not connect after the main thread had returned](bugs/python-after-the-main-thread.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client hung in a second event loop](bugs/python-in-a-second-event-loop.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Reads of names held the disk threads for minutes](bugs/reads-of-names-held-the-disk-threads.md)
@@ -595,9 +611,11 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The copy of an unpaid try had a paid message rejected](bugs/a-stale-copy-rejected-a-paid-message.md)
 - [The drafter of a genesis could put its own key on another member's accounts](bugs/the-drafter-could-swap-keys.md)
 - [The drafter's clock ranked recoveries](bugs/a-clock-ranked-recoveries.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [The drill excused a call for anybody's pause](bugs/a-drill-that-excused-anybodys-pause.md)
 - [The drill excused transfers that never got a receipt](bugs/a-drill-that-excused-too-much.md)
 - [The drill forbade a submission to settle after `out_of_order`](bugs/the-drill-forbade-settling-after-out-of-order.md)
 - [The file `epochs` lagged behind votes](bugs/the-file-epochs-lagged-behind-votes.md)
+- [The first copy of a decision stayed, whatever it lacked](bugs/the-first-copy-of-a-decision-stayed.md)
 - [The first start misses further payers](bugs/the-first-start-misses-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [The first undone block's letters stayed](bugs/the-first-undone-block-s-letters-stayed.md)
 - [The founding accounts needed witnesses](bugs/founding-accounts-needed-witnesses.md)
@@ -608,6 +626,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The last earlier blocks waited for a payment](bugs/the-last-earlier-blocks-waited-for-a-payment.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [The later parts and lines of an old job had no receipts by name](bugs/the-later-parts-of-an-old-job.md)
 - [The old binary erased new blocks](bugs/the-old-binary-erased-new-blocks.md)
+- [The payer's adapter keeps the names of a pacs.008](bugs/the-payers-adapter-keeps-names.md)
 - [The roll call waited behind the receipt](bugs/the-roll-call-behind-the-receipt.md)
 - [The sample services paid joined files twice](bugs/the-samples-paid-joined-files-twice.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [The samples after a fast clock](bugs/the-samples-after-a-fast-clock.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
@@ -635,6 +654,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Unfinished requests take twice their room](bugs/unfinished-requests-take-twice-their-room.md)
 - [Unread answers to retries took gigabytes](bugs/unread-retries-took-gigabytes.md)
 - [Validators pruned behind a false object](bugs/validators-pruned-behind-a-false-object.md)
+- [Validators refused every decision after two interrupted losses](bugs/no-decision-after-two-interrupted-losses.md)
 - [Waits outlast an outage](bugs/waits-outlast-an-outage.md)
 - [What is left of recoveries](bugs/what-is-left-of-recoveries.md)
 - [What the withheld votes left](bugs/what-the-withheld-votes-left.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
@@ -659,6 +679,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The adapter on a quiet machine](measurements/the-adapter-on-a-quiet-machine.md)
 - [The baseline](measurements/baseline.md)
 - [The figures of release 0.3.0](measurements/figures-of-0-3.md)
+- [The large drills beside 0.7.0](measurements/the-large-drills-beside-0-7.md)
 - [The night on separate machines](measurements/the-night-on-separate-machines.md)
 - [The night under failures, and with large packets](measurements/the-night-under-failures.md)
 - [The night's roofline, and the way towards it](measurements/the-nights-roofline.md)
@@ -696,6 +717,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Replaced fault tests, and a reading of the heirs](checks/replaced-fault-tests.md)
 - [Settling, tried as a user](checks/settling-as-a-user.md)
 - [Six reports on long service](checks/six-reports-on-long-service.md)
+- [Small tests for large loads](checks/small-tests-for-large-loads.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
 - [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
