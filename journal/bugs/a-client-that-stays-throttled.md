@@ -26,10 +26,11 @@ Why honest validators went on saying `busy` was not traced. It is likely that pa
 |---|---|---|
 | The one above: median wait | 6.6 s | 1.2 s |
 | The same among seven for 20 s: median wait | 16.3 s | 13.4 s |
+| The same among seven for 25 s, at another time | 10.9 s, with an optimised client | 18.9 s |
 | Ten validators on one core, offered 16,000 a second: answers of `busy` | 55,931 | 105,471 |
 | The same: median wait | 15.0 s | 13.4 s |
 
-So it cured only the first cause, and nearly doubled the refusals in a true overload. Refusals are how [an overload once fed itself](../decisions/overload-fed-itself.md) at the night's load, where we could not run it. We took it out again.
+So it helped only where the refusals stopped, and nearly doubled the refusals in a true overload. Refusals are how [an overload once fed itself](../decisions/overload-fed-itself.md) at the night's load, where we could not run it. We took it out again.
 
 The floor cannot simply follow the present wait. It would then always equal the number of places in use, and the window could never shrink.
 

@@ -183,34 +183,37 @@ mod tests {
         assert!(held.len() as f64 / wait.as_secs_f64() > 100_000.0);
     }
 
-    /// A known issue. A pause of the network has left few places, and nobody is told `busy` any more.
+    /// The rate that a client with `load` submissions a second has regained 10 s after a `busy` has closed its window.
+    /// They end in ten even steps to each `wait`, as they do when blocks follow each other.
+    async fn regained_rate(load: usize, wait: Duration, is_still_refused: bool) -> usize {
+        let (backlog, step) = (Backlog::new(), wait / 10);
+        let due = load * step.as_millis() as usize / 1000;
+        let mut held = std::collections::VecDeque::from_iter([(); 10].map(|()| Vec::new()));
+        drop(fill(&backlog, 0));
+        for _ in 0..10_000 / step.as_millis() {
+            held.pop_front();
+            free_places(&backlog).take(if is_still_refused { due } else { 0 }).for_each(Place::withdraw);
+            held.push_back(Vec::from_iter(free_places(&backlog).take(due)));
+            tokio::time::advance(step).await;
+        }
+        held.iter().map(Vec::len).sum::<usize>() * 1000 / wait.as_millis() as usize
+    }
+
+    /// A known issue.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "the client is throttled")]
     async fn places_soon_return_after_a_pause_where_payments_take_a_second() {
-        let backlog = Backlog::new();
-        let mut held = fill(&backlog, 2 * PLACES_MIN);
-        for _ in 0..10 {
-            tokio::time::advance(Duration::from_secs(1)).await;
-            held.clear();
-            held.extend(free_places(&backlog));
-        }
-        assert!(held.len() >= 12_000, "the client is throttled to {} a second", held.len());
+        assert_eq!(regained_rate(20_000, Duration::from_millis(200), false).await, 20_000);
+        let rate = regained_rate(20_000, Duration::from_secs(1), false).await;
+        assert!(rate == 20_000, "the client is throttled to {rate} a second");
     }
 
-    /// A known issue. Submissions end in ten even steps to each wait, as they do when blocks follow each other.
+    /// A known issue.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "the client is throttled")]
     async fn refusals_do_not_throttle_the_client_where_payments_take_half_a_second() {
-        let (backlog, step) = (Backlog::new(), Duration::from_millis(50));
-        let mut held = std::collections::VecDeque::from_iter([(); 10].map(|()| Vec::new()));
-        drop(fill(&backlog, 0));
-        for _ in 0..200 {
-            held.pop_front();
-            free_places(&backlog).take(1_000).for_each(Place::withdraw);
-            held.push_back(Vec::from_iter(free_places(&backlog).take(1_000)));
-            tokio::time::advance(step).await;
-        }
-        let rate = 2 * held.iter().map(Vec::len).sum::<usize>();
-        assert!(rate >= 20_000, "the client is throttled to {rate} a second");
+        assert_eq!(regained_rate(20_000, Duration::from_millis(200), true).await, 20_000);
+        let rate = regained_rate(20_000, Duration::from_millis(500), true).await;
+        assert!(rate == 20_000, "the client is throttled to {rate} a second");
     }
 }
