@@ -32,6 +32,9 @@ Why honest validators went on saying `busy` was not traced. It is likely that pa
 
 So it helped only where the refusals stopped, and nearly doubled the refusals in a true overload. Refusals are how [an overload once fed itself](../decisions/overload-fed-itself.md) at the night's load, where we could not run it. We took it out again.
 
+A floor of 30,000 places showed that the window is the main cause. Side by side among seven validators, the median wait was 4.8 s against 21.5 s.
+But validators said `busy` 169,400 times against 29,270, and 1,468 checks of `progress` still failed, so that is no cure either.
+
 The floor cannot simply follow the present wait. It would then always equal the number of places in use, and the window could never shrink.
 
 **Tests.** Two tests in `backlog.rs` are expected to fail, one for each cause. Both say that the client is throttled.
