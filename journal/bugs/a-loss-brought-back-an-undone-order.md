@@ -19,6 +19,7 @@ A start no longer compares that part of a leaver's record. `a_restart_after_a_re
 
 **What is left.** The same model showed two older cases, which have expected failures in `decisions.rs`. An undone unfreeze has displaced the proof of its freeze, or no surviving file has noted the first loss. Freezing on such proofs would put an order into force that the first loss may have undone, which is the bug above.
 Keeping the displaced proofs too should cure the first case. We had no time to try it.
+The freeze for an undone key also needs more holders of its proof than can lie, since the chain that stands cannot prove that block. That has an expected failure too, and the same cure should serve.
 
 **Cost.** A second loss keeps an order of the first one's lost blocks only if some validator has noted the first loss. A start reads up to 1,024 accounts.
 

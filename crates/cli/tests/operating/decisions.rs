@@ -616,3 +616,50 @@ fn known_bug_a_second_loss_undoes_a_freeze_if_no_validator_has_noted_the_first()
     doomed.recover(&ALL);
     assert_eq!(doomed.run("balance 4").done()["frozen"], true, "the second loss lifts the freeze");
 }
+
+/// Goes back to the backups, with the files `orders` of the `witnesses` alone. Returns the orders that the draft keeps.
+fn draft_loss(doomed: &mut Doomed, file: &str, witnesses: &[u16]) -> Value {
+    doomed.net.processes.kill_all();
+    for its in ALL.iter().filter(|its| !witnesses.contains(its)) {
+        fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))).ok();
+    }
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    let mut proposed = doomed.run(&format!("recover propose {file} --accept-loss")).done();
+    approve(&doomed.net.folder, &format!("recover approve {file}"));
+    proposed["undone"]["salvage"]["orders"].take()
+}
+
+/// Only validator 3 has the proof, and it is away when the second decision finishes the first.
+#[test]
+fn a_later_loss_keeps_what_an_interrupted_one_has_kept() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    let freeze = json!([[0, {"freeze": {"account": 4}}]]);
+    doomed.run("account freeze 4 --member 0").done();
+    await_orders(&doomed.net.folder, 3);
+    assert_eq!(draft_loss(&mut doomed, "first.json", &[3]), freeze);
+    let (first, client) = (approved(&doomed, "first.json"), doomed.client(&runtime));
+    doomed.net.processes.kill(ValidatorId(3));
+    have_two_seal(&doomed.net.folder, (&runtime, &client), &first);
+    doomed.net.folder.await_status(|_| doomed.run("recover propose second.json --accept-loss").exit == 0);
+    approve(&doomed.net.folder, "recover approve second.json");
+    assert!(approved(&doomed, "second.json").motion.undone.salvage.orders.is_empty());
+    doomed.run("recover submit second.json").done();
+    doomed.pay_each(2..4);
+    assert_eq!(draft_loss(&mut doomed, "third.json", &ALL), freeze);
+}
+
+/// A known issue. The chain that stands cannot prove a block that it has given up, and one validator's word is too little.
+#[test]
+#[should_panic(expected = "the account is not frozen")]
+fn known_bug_a_second_loss_ignores_an_undone_key_that_only_one_validator_remembers() {
+    let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
+    let key = doomed.run("keygen --out new.key").done()["public_key"].take();
+    doomed.run(&format!("account rekey 12 --public-key {} --member 0", key.as_str().unwrap())).done();
+    await_orders(&doomed.net.folder, 0);
+    draft_loss(&mut doomed, "first.json", &[0]);
+    doomed.run("recover submit first.json").done();
+    doomed.run("upgrade now --to 4 --timeout 120").done();
+    doomed.await_height(&doomed.pay(2)["height"]);
+    assert!(draft_loss(&mut doomed, "second.json", &[0]).is_array(), "the account is not frozen");
+}

@@ -30,14 +30,14 @@ pub async fn gather(
     (members, asked): (Committee, &[ValidatorId]),
     known: &EpochChain,
 ) -> Vec<Step> {
-    let mut salvages = BTreeMap::new();
+    let mut proposals = BTreeMap::new();
     let mut shown = BTreeMap::<_, (ValidatorSet, Vec<_>)>::new();
     for (validator, proofs) in asked.iter().zip(join_all(asked.iter().map(|its| of(asker, *its))).await) {
         for evidence in proofs {
             let proof = match evidence {
                 OrderEvidence::Order(proof) => *proof,
                 OrderEvidence::Loss(proposal) => {
-                    salvages.extend(proposal.loss().map(|loss| (proposal.id(), loss.salvage)));
+                    proposals.insert(proposal.id(), proposal);
                     continue;
                 }
             };
@@ -63,10 +63,9 @@ pub async fn gather(
     let mut proofs = Vec::from_iter(shown.into_values().filter_map(judge));
     proofs.sort_by_cached_key(|(proof, _)| proof.rank_on(network, handoffs));
     let step = |(proof, is_believed)| if is_believed { Step::Order(proof) } else { Step::Doubted(proof) };
-    let losses = handoffs.recoveries().filter_map(|handoff| {
-        let salvage = salvages.remove(&handoff.certificate.statement.subject)?;
-        Some(Step::Loss(handoff.clone().into(), salvage))
-    });
+    let losses = handoffs
+        .recoveries()
+        .filter_map(|its| Some(Step::Loss(its.clone().into(), kept_by(its, &proposals)?)));
     let mut steps = Vec::from_iter(proofs.into_iter().map(step).chain(losses));
     // The sort is stable, so a loss comes after the orders of the generations that it has ended.
     steps.sort_by_cached_key(|step| match step {
@@ -74,6 +73,19 @@ pub async fn gather(
         Step::Order(proof) | Step::Doubted(proof) => proof.ended_at(network, handoffs).0,
     });
     steps
+}
+
+/// A later decision may have finished the one that made the handoff's block. Anybody can name a decision in a false proposal,
+/// so only the certified proposal and its ancestors count.
+fn kept_by(handoff: &Handoff, proposals: &BTreeMap<Digest, Proposal>) -> Option<Salvage> {
+    let certified = proposals.get(&handoff.certificate.statement.subject)?;
+    let (mut kept, maker) = (certified.loss()?.salvage, handoff.loss().map(|its| its.decision));
+    let ancestors = std::iter::successors(Some(certified), |its| proposals.get(&its.parent)).skip(1);
+    if let Some(first) = ancestors.filter_map(Proposal::loss).find(|its| Some(its.decision) == maker) {
+        kept.orders.splice(..0, first.salvage.orders);
+        kept.leavers.extend(first.salvage.leavers);
+    }
+    Some(kept)
 }
 
 async fn of(asker @ (_, patience): Asker<'_>, validator: ValidatorId) -> Vec<OrderEvidence> {
