@@ -577,3 +577,59 @@ fn a_loss_lists_an_activation_that_is_pending_at_its_base() {
         [true, false, false]
     );
 }
+
+/// A loss that keeps this is certified, and validator 1 alone has sealed the block that repeats it in the next epoch.
+fn draft_covers_the_follow_up_of(salvage: Salvage) -> bool {
+    let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
+    findings.signers.version = FormatVersion::V4;
+    let mut first = findings.draft(true, 0);
+    let (generations, version) = (vec![GenerationMark([7; 8])], Some(FormatVersion::V4));
+    first.undone = Undone { generations, version, salvage: salvage.clone(), ..first.undone };
+    let (epoch, parent, keys) = (findings.epochs.current(), Digest([1; 32]), TestNetwork::new(1, 1, 0));
+    let mut next = EpochConfig { number: epoch.epoch.next(), ..epoch.config.clone() };
+    next.follow_by(&epoch.config, &parent, first.proposal().recovery());
+    let (generation, next_epoch) = (epoch.config.generation, Some(next.into()));
+    let header = Header { parent, epoch: epoch.epoch, generation, next_epoch, ..findings.certified.clone() };
+    let slot = Slot { kind: SEAL, round: first.round(), sequence: Sequence(1) };
+    let statement = Statement { slot, subject: parent, claim: epoch.claim_of(&header) };
+    let seal = |its| (its, epoch.sign(its, &keys.key(TestKey::Validator(its)), statement).signature);
+    let certificate = Quorum { statement, signatures: [0, 1, 2].map(ValidatorId).map(seal).into() };
+    let handoff = Handoff { header: header.clone(), certificate };
+    findings.epochs = findings.epochs.branch(std::slice::from_ref(&handoff)).unwrap();
+    (findings.certified, findings.orders) = (header, vec![Step::Loss(handoff.into(), salvage)]);
+    findings.views[1] = view(1, 9, first.round().0, 10);
+    findings.draft(true, 0).loss().unwrap().covers(&first.loss().unwrap())
+}
+
+#[test]
+fn a_draft_covers_the_follow_up_of_a_certified_loss_that_one_validator_has_sealed() {
+    let orders = vec![(ValidatorId(0), StandingOrder::Freeze { account: AccountId(0) })];
+    assert!(draft_covers_the_follow_up_of(Salvage { orders, ..Salvage::default() }));
+}
+
+/// A known issue. The drafter would take a key that it repeats for one that its validator does not run with yet.
+#[test]
+#[should_panic(expected = "validators refuse the draft")]
+fn known_bug_no_draft_covers_the_follow_up_of_a_loss_that_has_kept_a_members_key() {
+    let validator_keys = vec![(ValidatorId(3), PublicKey([7; 32]))];
+    let is_covered = draft_covers_the_follow_up_of(Salvage { validator_keys, ..Salvage::default() });
+    assert!(is_covered, "validators refuse the draft");
+}
+
+/// A known issue. Validators build on a sealed loss only for a decision that accepts one too.
+#[test]
+#[should_panic(expected = "the draft passes")]
+fn known_bug_a_draft_without_loss_passes_on_a_half_sealed_loss() {
+    let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
+    let (first, mut next) = (findings.draft(true, 0), findings.epochs.current().config.clone());
+    next.follow_by(&next.clone(), &Digest::ZERO, first.proposal().recovery());
+    let sealed = Header { height: Height(10), next_epoch: Some(next.into()), ..findings.certified.clone() };
+    for its in [0, 1] {
+        let mut sealer = view(its, 9, first.round().0, 10);
+        sealer.engine.frontier.block = sealed.hash();
+        sealer.engine.sealed_headers = Some(vec![hex::encode(encode(&sealed))]);
+        sealer.engine.phase = Phase::Following { reason: String::new() };
+        findings.views[usize::from(its)] = sealer;
+    }
+    assert!(findings.require_sound(&findings.draft(false, 0)).is_err(), "the draft passes");
+}
