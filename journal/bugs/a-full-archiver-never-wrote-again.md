@@ -40,3 +40,6 @@ Two harsher copies also bore out the cause. One had a disk of 700 KiB, and in th
 **Cost.** The reserve takes 32 MiB. An observer that prunes writes more snapshots while it catches up, and waits for them. With two million accounts and a log of 300 MB, one catch-up on a crowded machine took 30.1 s with pruning and 29.7 s without. That run may never have waited. By the code, a wait is a fraction of a second at that size, and some seconds for the largest ledgers.
 
 **What is left.** A validator keeps no such pace, since its votes must not wait for a snapshot. Other files can also fill a disk that holds only two snapshots. The expected failure above stays for those cases.
+
+A model that tried the fix found two ways to use the reserve up, while the archive can be read but not written. The check before a loan only reads, so each start takes 4 KiB, and a stop during a start loses all of it.
+`scripts/known-issues/open/full_archive_drains_the_archivers_reserve.py` shows the first.

@@ -40,3 +40,7 @@ If one of those reads fails, it asks about all accounts as before. `an_issuer_th
 - The ledger cannot refuse a raw rerun, or one from 0.7.0, if its lines have changed or a motion had named the former issuer. See `a_name_that_has_issued_before_the_activation_binds_later_issuers`.
 - Our clients must refuse both records or neither, and they refuse both. See `a_customers_pruned_transfer_from_before_version_4_leaves_its_name_to_the_issuer`.
 - They must ask about every account that can have been an issuer. Stopping at the timeout would make issuing impossible. See `an_issuer_that_is_named_before_version_4_in_a_pruned_block_issues_within_its_timeout`.
+
+**Gaps in the rule for founding issuers.** A model that tried it found two reruns that the ledger still takes, from 0.7.0 or without our libraries. If the first run took a `--retry`, its success stands under another label, which the rule does not look up.
+If one submission issues in two currencies and both issuers are new, the rule puts back only one former issuer, so the hash never fits. `scripts/known-issues/open/founders_retried_issue_is_made_again.py` shows the first, and with `CASE=both` the second.
+We did not mend them, since a further change to version 4's rules could not have been tried by somebody else before they were frozen.

@@ -16,5 +16,6 @@
 
 **What is left.** A validator whose history had a gap in the last minute called such an id pending until [a later fix](a-gap-passed-for-pending.md).
 
-**The archive** answered `unknown` for an accept that its payer asked for, since it looked only for the asker's own ids. If it has none, it now looks for an entry with that id in which the asker has a part, and gives the validators' error.
+**The archive** answered `unknown` for an accept that its payer asked for, since it looked only for the asker's own ids. If it has none, it now looks for an entry with that id in which the asker has a part, and names that entry's owner. The first version gave the validators' error, with exit status 1.
+A model that tried it showed that the asker may have settled a submission with the same id, in a block that the archive lacks. So the answer stays `unknown`, with exit status 4.
 `an_archive_tells_a_holds_payer_where_to_find_its_accept` was the expected failure. A search that finds nothing now reads the id's minute of blocks twice.

@@ -73,12 +73,8 @@ impl Overview {
         matches!(self.check_ready(), Err(Setback::Refused { .. }))
     }
 
-    fn is_stalled(&self) -> bool {
-        self.orders_nothing() || self.awaits_clocks
-    }
-
-    fn has_work(&self) -> bool {
-        self.waiting_us > 0
+    fn may_be_stalled(&self) -> bool {
+        self.waiting_us > 0 || self.awaits_clocks
     }
 
     fn check_ready(&self) -> Result<(), Setback> {
@@ -216,12 +212,13 @@ impl Client {
     /// asked if the `first` validator is idle.
     pub async fn commits_nothing(&self, latest: &Header, first: ValidatorId) -> bool {
         let (own, next) = (self.with_timeout(CONNECT_WAIT_MAX).overview(first).await, latest.height.next());
-        if own.is_ok_and(|its| !its.is_stalled() && !its.has_work()) {
+        if own.is_ok_and(|its| !its.orders_nothing() && !its.may_be_stalled()) {
             return false;
         }
-        // Their work may be a liar's junk, which needs no block. So the network is asked for one.
-        self.are_stuck_before(next, Overview::is_stalled).await
-            || self.are_stuck_before(next, Overview::has_work).await
+        // Their work may be a liar's junk, which needs no block, and only payers with wrong clocks may have to wait. So the
+        // network is asked for a block.
+        self.is_stalled_before(next).await
+            || self.are_stuck_before(next, Overview::may_be_stalled).await
                 && self.with_timeout(STALL_MIN).close_period(latest.time.next()).await.is_err()
     }
 

@@ -95,7 +95,7 @@ pub struct EngineStatus {
     pub network_time: Timestamp,
     /// The median of the validators' clocks, which is the same unless they have been wrong.
     pub wall_time: Timestamp,
-    /// No submission gets a block, since too few members' clocks agree on whether a deadline has passed.
+    /// A payer whose clock shows `wall_time` waits, since too few members' clocks agree on whether a deadline has passed.
     #[serde(default)]
     pub awaits_clocks: bool,
     /// Too few clocks bear out `network_time`, so only a payer whose clock shows `wall_time` can get a block.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use switchyard_client::{Cause, Error, NameFamily, NamePart};
+use switchyard_client::{NameFamily, NamePart};
 use switchyard_ledger::{NameReader, Wanted};
 use switchyard_replica::AnyLedger;
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
@@ -23,7 +23,8 @@ pub fn by_id(offline: &Offline, scope: Scope, id: SubmissionId) -> Result<Receip
     let Inclusion { height, entry, .. } =
         find(offline, heights, is_shared)?.ok_or_else(|| unknown(offline))?.inclusion;
     let Scope::Account(owner) = entry.submission.content.scope() else { return Err(unknown(offline)) };
-    Err(Error::Refused { cause: Cause::Malformed, detail: switchyard_api::ask_by(owner, height) }.into())
+    // The asker may have a submission with the same id too, in a block that the archive lacks.
+    Err(unknown_with(offline, &format!("However, {}. ", switchyard_api::ask_by(owner, height))))
 }
 
 /// The receipt of the payer's submission number `part`, and the name's family.
@@ -80,9 +81,15 @@ fn find(
 }
 
 pub fn unknown(offline: &Offline) -> Failure {
+    unknown_with(offline, "")
+}
+
+fn unknown_with(offline: &Offline, hint: &str) -> Failure {
     let (remark, fields) = offline.standing().into_parts();
-    let failure =
-        Failure::unknown("unknown", format!("the archive does not show it, so ask the network. {remark}"));
+    let failure = Failure::unknown(
+        "unknown",
+        format!("the archive does not show it, so ask the network. {hint}{remark}"),
+    );
     fields
         .as_object()
         .into_iter()

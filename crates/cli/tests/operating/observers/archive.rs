@@ -447,9 +447,10 @@ fn an_archive_tells_a_holds_payer_where_to_find_its_accept() {
     let id = accept["id"].as_str().unwrap();
     let ask = |account| folder.run(&format!("receipt --from {account} --id {id} --archive vault"));
     ask(3).done();
-    let (archived, live) = (ask(2), folder.run(&format!("receipt --from 2 --id {id}")));
-    assert_ne!(archived.json["error"], "unknown", "the archive does not know the accept");
-    assert_eq!((archived.exit, &archived.json["error"]), (live.exit, &live.json["error"]));
-    archived.fails(1, "ask by account 3");
-    assert_eq!(ask(4).json["error"], "unknown");
+    folder.run(&format!("receipt --from 2 --id {id}")).fails(1, "ask by account 3");
+    // The archive ends within the id's minute, so account 2 may have used the id too.
+    ask(2).fails(4, "ask by account 3");
+    let stranger = ask(4).json;
+    assert_eq!(stranger["error"], "unknown");
+    assert!(!stranger.to_string().contains("ask by"), "{stranger}");
 }
