@@ -27,6 +27,10 @@ Three promises were reworded. P15 now covers version 4 too. O12 says that a quor
 O5 still lets nothing that was signed earlier take effect, and adds that a recovery's block restores the orders which its approvers have signed in the decision.
 The third matter of wording was in the archive's guide, and stays: a reader names a damaged object only if it needs that object.
 
+Commit 400a57ac later gave O5 and O12 their old words back, and removed the activation in a recovery's decision. A second comparison then found 18 promises that the guides stated more weakly than release 0.7.0 had.
+The guides have the old words again, that of the archive too, and name each shortfall as a known issue. The new words stay where the old ones allowed harm: a receipt that showed other callers' lines, a tag with which another member could hang an adapter,
+a join of a deal whose cancellation a loss had undone, and a second payment by an old retry or an old message. The changelog has a step for each of those.
+
 ## Where the comparison was wrong
 
 It took two changes from the manual's words alone, and said so.
