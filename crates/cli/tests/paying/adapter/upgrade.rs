@@ -47,7 +47,6 @@ fn an_upgraded_adapter_knows_a_recent_key_that_0_7_0_has_dropped_under_fast_cloc
     assert_eq!(adapter.pay("new", &order).json(200)["repeat"], false);
 }
 
-/// The adapter's own test `payments_wait_only_for_a_reading_that_ends_soon` bounds the wait, on a clock that no load can delay.
 #[test]
 fn an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys() {
     assert_eq!(pay_while_reading("upgraded").0[1], 200, "the adapter has stopped paying");
@@ -81,8 +80,7 @@ fn pay_while_reading(dir: &str) -> ([u16; 2], u64) {
     let pruning = start(&calendar, dir, 100);
     eventually(|| (pruning.get("/v1/feed?after=0").status == 410).then_some(()));
     drop(pruning);
-    // Only a new index is expected to give no result.
-    let adapter = start(&calendar, dir, if dir == "new" { 2 } else { 100 });
+    let adapter = start(&calendar, dir, 2);
     eventually(|| (adapter.get("/v1/feed?after=now").status == 200).then_some(()));
     let [new, old] = ["new", "old"].map(|key| adapter.pay(key, &order).status);
     drop(adapter);
