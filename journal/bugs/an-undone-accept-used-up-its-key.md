@@ -7,7 +7,7 @@ The letter stayed, and the unchanged message got `AB05`.
 
 The hold's block stood, and an expired hold uses up its key.
 
-## A fix that was taken out again
+## The first fix, which was taken out again
 
 The index noted the holds whose accepts it dropped, and freed their keys once they had expired. A model that tried this on real processes
 made it pay twice. A standby lacked the note and answered `AB05`, so the bank took a new UETR. The first adapter then paid the rejected
@@ -16,29 +16,41 @@ message too.
 A rule without notes could free every hold that was open across a loss. But a bank may have heard that hold's rejection, and may have
 replaced it. Nothing on the standing chain tells the two cases apart.
 
-## The fix
+## The second fix, which was taken out too
 
-The first fix failed because two adapters could answer differently. Tenures already put all adapters in one order, so they now decide.
+The first fix failed because two adapters could answer differently. The second let tenures decide, since they put all adapters in one order.
 
-- A process notes in its memory the holds whose accepts a loss has undone. It drops all notes when its first tenure begins. A process never takes the keys back from a successor, so a note that it has during a tenure shows that no other adapter has had one since the loss.
-- With such a note, the unchanged message gets a second hold. Until then, that process gives the payment no final status.
-- Without a note, a process calls a hold that has expired across a recovery rejected only during a tenure of its own. That supersedes any process with a note.
-- The payee's adapter takes the same line a second time if the first has expired across a recovery, and the first letter leaves its inbox. Answers and enquiries go to the later hold.
+- A process noted in its memory the holds whose accepts a loss had undone, and dropped all notes when its first tenure began. We assumed that a process never takes the keys back from a successor. A note would then show that no other adapter had had a tenure since the loss.
+- With such a note, the unchanged message got a second hold. Until then, that process gave the payment no final status.
+- Without a note, a process called a hold that had expired across a recovery rejected only during a tenure of its own.
+- The payee's adapter took the same line a second time, and answers and enquiries went to the later hold.
 
-`iso/interrupted.rs` has these rules.
+It applied only to networks that were founded in version 4, since an adapter of 0.7.0 reports the first line under a key.
+Its own tests passed. Another model then tried it on real processes, and found four bugs. No release had them.
+
+| How it showed | The cause |
+|---|---|
+| One invoice was paid twice. The first adapter could not raise its fences after the loss, a standby said `AB05`, and the bank paid under a new UETR. The first adapter then took the keys back, and held the rejected message again. | The assumption was false. A process whose raise has begun and failed [still competes](an-adapter-took-the-keys-back-from-its-standby.md), and it kept its notes. |
+| One invoice was paid twice after two losses. A standby said `AB05` between them, while the first adapter was frozen. | The second loss undid the standby's raise, so the first adapter saw no successor. |
+| A payee's standby answered a repeated pacs.002 with `AB05`, although the second hold had settled. | It had only the first letter, and looked in the index only if it had no letter. |
+| After a restart, a message whose second hold had been rejected got `PDNG` for good. | The first hold was in the last block that the loss kept. Each start reads that block again and remembers its rejections, and the remembered first hold displaced the second. |
+
+The last two could have been mended. The first two come from the design: a loss can undo the only evidence that another adapter has answered, so a process that sleeps through two losses cannot know.
+Paying twice is worse than needing a new UETR, so we removed the second hold and all code that served it.
+
+## What is fixed
+
+The letter of a hold that has outlasted a recovery leaves the inbox once that hold has expired. `iso/interrupted.rs` has this rule.
+A page of the inbox that has such an old hold waits up to five seconds for the index.
 
 ## The tests
 
-`adapter::an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again` in the `operating` tests was an expected failure. The tester's script passes.
-`an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_at_the_first_adapter` guards against the fault of the first fix.
+These are in the module `adapter` of the `operating` tests.
 
-## What it costs
-
-A superseded adapter answers `PDNG` for a hold that has expired across a recovery. A page of the inbox that has such an old hold waits up to five seconds for the index.
+- `an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again` is an expected failure.
+- `an_instant_payment_whose_accept_a_loss_has_undone_stays_rejected_at_both_adapters` shows that the letter leaves, and guards against the second fix.
+- `an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_at_the_first_adapter` guards against the first fix.
 
 ## What is left
 
-In two cases the repeat still gets `AB05`. That answer is true, and the payment takes a new UETR. Each case has an expected failure beside those tests.
-
-- **A standby, or an adapter that has restarted.** A standby cannot tell an undone accept from an undone rejection, since the standing chain is the same after both. A restarted adapter could keep its note on disk, but does not know whether a standby has answered meanwhile.
-- **A network that was founded before version 4.** An adapter of 0.7.0 can run there, and reports the first line under a key. It would call the payment rejected after the second hold had settled, and its bank would pay again. No form of the second line avoids that.
+The repeat gets `AB05`. That answer is true at every adapter, and the payment takes a new UETR.

@@ -211,13 +211,6 @@ impl Index {
         Ok(self.of_hold(hold)?.into_iter().find(|booked| booked.hold_end().is_some()))
     }
 
-    /// The lines after the block at `height` that concern holds which were placed by then.
-    pub fn ends_after(&self, height: Height) -> Result<Vec<Booked>> {
-        let sql = "SELECT line FROM lines AS later NOT INDEXED WHERE place >= ?1 AND hold IS NOT NULL
-                   AND EXISTS (SELECT * FROM lines WHERE hold = later.hold AND place < ?1)";
-        Ok(self.0.query(sql, [place(height.next(), 0)], |row| decode(row, 0))?)
-    }
-
     /// The lines of whole blocks after `after`, and the last of those blocks. It stops at `until`, or once it has `ample`.
     pub fn page(&self, after: Height, until: Height, ample: u32) -> Result<(Vec<Booked>, Height)> {
         let (start, sql) = (

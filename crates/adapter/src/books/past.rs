@@ -278,9 +278,6 @@ impl Adapter {
             low = if middle <= high { middle } else { low };
         }
         (self.options.log)(&format!("a recovery has undone the blocks after block {kept}"));
-        block_in_place(|| {
-            self.iso.undone_accepts.note(&self.index.ends_after(kept)?);
-            writer.lock().go_back(kept, &bookmark)
-        })
+        block_in_place(|| writer.lock().go_back(kept, &bookmark))
     }
 }

@@ -7,8 +7,6 @@ use super::booked::Booked;
 use super::index::{Among, Index};
 use super::payment::Payment;
 use super::recall::KeyLife;
-use crate::paying::mark::is_marked;
-use crate::paying::payments::is_same;
 use crate::problem::{Kind, Result};
 
 #[derive(Debug)]
@@ -35,9 +33,7 @@ impl Found {
             // Otherwise the key has been forgotten and used again, so the earlier payment says nothing of this one.
             Some(best) if !next.is_long_after(&best) => {
                 are_several |= best.payer() != next.payer() || !best.is_rejected() && !next.is_rejected();
-                // An adapter holds a message again after a loss has undone the first hold's accept.
-                let is_next_try = is_marked(&next.first.id.0) && is_same(&next.first.line, &best.first.line);
-                if best.is_rejected() && (!next.is_rejected() || is_next_try) { next } else { best }
+                if best.is_rejected() && !next.is_rejected() { next } else { best }
             }
             _ => next,
         };

@@ -75,7 +75,6 @@ impl Adapter {
     }
 
     pub(super) async fn status_of(&self, payment: &Payment) -> Result<Status> {
-        Box::pin(self.require_final(payment)).await?;
         let transfer = &payment.first.line.transfer;
         Ok(Status::of(payment.state(), transfer.amount, self.unit_of(transfer).await?)
             .decided_by(payment.last()))

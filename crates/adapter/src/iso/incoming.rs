@@ -129,12 +129,7 @@ impl Adapter {
         if booked.placed_hold().is_some()
             && filed.iter().chain(&self.index.candidates(tag, is_rival)?).any(is_rival)
         {
-            // It only narrows the search, so a failure counts as a rival.
-            let counts = |index: &Index, other: &Booked| {
-                is_rival(other) && self.is_held_again(index, other, booked) != Ok(true)
-            };
-            let standing =
-                self.read_fresh(|index| index.candidates(tag, |other| counts(index, other))).await?;
+            let standing = self.read_fresh(|index| index.candidates(tag, is_rival)).await?;
             let is_first = |other: &Booked| {
                 filed.contains(other) || (other.height, other.index) < (booked.height, booked.index)
             };

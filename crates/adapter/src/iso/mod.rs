@@ -64,7 +64,6 @@ pub struct Iso {
     turns: turns::Turns,
     witnesses_turns: witnesses::Turns,
     certified: incoming::Certified,
-    pub undone_accepts: interrupted::UndoneAccepts,
     /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
     secret: [u8; 32],
 }
@@ -97,7 +96,6 @@ impl Iso {
             turns: Default::default(),
             witnesses_turns: Default::default(),
             certified: Default::default(),
-            undone_accepts: Default::default(),
             secret,
         })
     }

@@ -135,16 +135,13 @@ impl Adapter {
             if is_known.is_err() || !precedents.include(&look(&self.index)?) {
                 precedents = self.read_fresh(look).await?;
             }
-            let interrupted = match self.earlier_payment(caller, instruction, &precedents).await? {
-                Some(payment) if !self.may_be_held_again(&payment) => {
-                    return Ok(Paid { payment, is_repeat: true, receipt: None });
-                }
-                earlier => earlier.map(|payment| payment.first.height),
-            };
+            if let Some(payment) = self.earlier_payment(caller, instruction, &precedents).await? {
+                return Ok(Paid { payment, is_repeat: true, receipt: None });
+            }
             is_known?;
             self.require_unused(caller, instruction, &precedents).await?;
             let is_judged = || Ok(precedents.include(&look(&self.index)?));
-            let paid = self.pay_new(caller, instruction, unit, interrupted, &is_judged).await;
+            let paid = self.pay_new(caller, instruction, unit, &is_judged).await;
             if paid.as_ref().is_ok_and(|paid| !paid.is_repeat) || is_judged()? {
                 return paid;
             }
@@ -157,7 +154,6 @@ impl Adapter {
         caller: &Caller,
         instruction: &Instruction,
         unit: Unit,
-        interrupted: Option<Height>,
         is_judged: &(dyn Fn() -> Result<bool> + Sync),
     ) -> Result<Paid> {
         let directory = &self.iso.directory;
@@ -174,13 +170,7 @@ impl Adapter {
         let life = instruction.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
         let mark = Some(self.iso.mark(instruction, line.transfer.from));
         let paid = self
-            .pay_if(
-                caller,
-                &line,
-                unit,
-                life,
-                Conditions { original, mark, interrupted, is_unused: is_judged },
-            )
+            .pay_if(caller, &line, unit, life, Conditions { original, mark, is_unused: is_judged })
             .await?;
         if instruction.ids.uetr.is_none() && !paid.is_repeat {
             // If this fails, the copy only counts for less.

@@ -91,13 +91,7 @@ impl Adapter {
     ) -> Result<Option<(Evidence, Unit)>> {
         require!(candidates.len() <= CANDIDATES_MAX, Conflict, "{SEVERAL}");
         let (directory, mut chosen, mut objection) = (&self.iso.directory, None::<(Evidence, Unit)>, None);
-        let lines = Vec::from_iter(candidates.iter().map(|its| its.booked.clone()));
-        'candidates: for evidence in candidates {
-            for later in &lines {
-                if self.is_held_again(&self.index, &evidence.booked, later)? {
-                    continue 'candidates;
-                }
-            }
+        for evidence in candidates {
             let (line, transfer) = (&evidence.booked.line, &evidence.booked.line.transfer);
             let unit = self.unit_of(transfer).await?;
             if !mention.fits_tag(directory, line, evidence.message.as_ref())

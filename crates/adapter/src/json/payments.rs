@@ -217,7 +217,6 @@ pub async fn get_payment(
         adapter.payment(&caller, key, &[from], KeyLife::ForGood).await
     };
     let payment = adapter.in_time(find).await?;
-    adapter.in_time(adapter.require_final(&payment)).await?;
     let unit = adapter.unit(adapter.own(&caller, payment.first.line.transfer.from).await?.currency).await?;
     Ok(Json(Payment::of(payment, unit, true)))
 }

@@ -37,8 +37,6 @@ pub struct Conditions<'a> {
     /// The payer and the payee of the payment that it returns, which may be former accounts of the same banks.
     pub original: Option<[AccountId; 2]>,
     pub mark: Option<Mark>,
-    /// Equal lines up to this block have been interrupted by a loss, and leave the key free.
-    pub interrupted: Option<Height>,
     /// It is asked during the tenure that signs the line, when the index has all that other adapters have paid.
     pub is_unused: &'a (dyn Fn() -> Result<bool> + Sync),
 }
@@ -58,7 +56,7 @@ impl Adapter {
             line,
             unit,
             life,
-            Conditions { original: None, mark: None, interrupted: None, is_unused: &|| Ok(true) },
+            Conditions { original: None, mark: None, is_unused: &|| Ok(true) },
         )
         .await
     }
@@ -74,9 +72,6 @@ impl Adapter {
         let is_short = line.transfer.reference.len() <= REFERENCE_BYTES_MAX;
         require!(is_short, Malformed, "a reference has at most {REFERENCE_BYTES_MAX} bytes");
         let key = Tag::key_of(&line.detail).expect("the line has been stamped");
-        let counts = |its: &Booked| {
-            !conditions.interrupted.is_some_and(|last| its.height <= last && is_same(&its.line, line))
-        };
         let mut signings = Vec::new();
         loop {
             let mut claims = vec![self.claims.take(Subject::Key(key)).await?];
@@ -91,9 +86,9 @@ impl Adapter {
                 ))
             };
             let licence = licence.await;
-            if licence.is_err() || self.is_used(key, life, |payer| caller.lists(payer), counts).await? {
+            if licence.is_err() || self.is_used(key, life, |payer| caller.lists(payer)).await? {
                 drop(claims);
-                if let Some(payment) = Box::pin(self.earlier(caller, key, life, line, counts)).await? {
+                if let Some(payment) = Box::pin(self.earlier(caller, key, life, line)).await? {
                     let is_repeat = !signings.contains(&payment.first.id);
                     return Ok(Paid { payment, is_repeat, receipt: None });
                 }
@@ -239,7 +234,7 @@ impl Adapter {
         loop {
             drop(self.claims.take(Subject::Key(key)).await?);
             let alone = async {
-                if self.is_used(key, life, is_asked, |_| true).await? {
+                if self.is_used(key, life, is_asked).await? {
                     return Result::<_>::Ok(None);
                 }
                 self.outlast_strays(key).await?;
@@ -254,7 +249,7 @@ impl Adapter {
             }
             // A request may have come during those reads.
             let _claim = self.claims.take(Subject::Key(key)).await?;
-            if !self.is_used(key, life, is_asked, |_| true).await?
+            if !self.is_used(key, life, is_asked).await?
                 && alone?.is_some_and(|(tenure, unread)| !tenure.has_ended() && self.still_reaches(unread))
                 && !self.sender.strays.has(key)
             {
@@ -264,7 +259,7 @@ impl Adapter {
     }
 
     /// Proves that each account has a key whose fence shuts out all other adapters. None if the tenure has ended.
-    pub async fn pays_alone_from(&self, payers: &[AccountId]) -> Result<Option<Arc<Tenure>>> {
+    async fn pays_alone_from(&self, payers: &[AccountId]) -> Result<Option<Arc<Tenure>>> {
         let tenure = self.tenure().await?;
         for id in payers {
             tenure.require_a_fence()?;
@@ -280,15 +275,9 @@ impl Adapter {
     }
 
     /// By the index as it is, which may lack the newest blocks.
-    async fn is_used(
-        &self,
-        key: Tag,
-        life: KeyLife,
-        payers: impl Fn(AccountId) -> bool,
-        counts: impl Fn(&Booked) -> bool,
-    ) -> Result<bool> {
-        let traces = self.index.traces(key, life, payers, &counts)?;
-        Ok(self.follow_traces(traces, counts).await?.best().is_some())
+    async fn is_used(&self, key: Tag, life: KeyLife, payers: impl Fn(AccountId) -> bool) -> Result<bool> {
+        let traces = self.index.traces(key, life, payers, |_| true)?;
+        Ok(self.follow_traces(traces, |_| true).await?.best().is_some())
     }
 
     /// The final payment of `payers` under `key` whose first line `fits`.
@@ -310,26 +299,27 @@ impl Adapter {
         key: Tag,
         life: KeyLife,
         line: &Line,
-        counts: impl Fn(&Booked) -> bool + Copy,
     ) -> Result<Option<Payment>> {
         let is_its_payer = |payer| payer == line.transfer.from;
-        let is_its_line = |booked: &Booked| is_same(&booked.line, line) && counts(booked);
+        let is_its_line = |booked: &Booked| is_same(&booked.line, line);
         // The same line is looked for last, so that it does not pass for another if it comes between the reads.
         let read = |index: &Index| {
             Ok([
-                index.traces(key, life, |payer| caller.lists(payer), counts)?,
-                index.traces(key, life, is_its_payer, counts)?,
+                index.traces(key, life, |payer| caller.lists(payer), |_| true)?,
+                index.traces(key, life, is_its_payer, |_| true)?,
                 index.traces(key, life, is_its_payer, is_its_line)?,
             ])
         };
         let [callers, payers, same] = self.read_fresh(read).await?;
         let same = self.follow_traces(same, is_its_line).await?.any();
         let is_taken = match &same {
-            None => self.follow_traces(callers, counts).await?.best().is_some(),
+            None => self.follow_traces(callers, |_| true).await?.best().is_some(),
             // A rejection says that nothing was paid, and somebody may have paid by hand since, with other details.
-            Some(same) if same.is_rejected() => {
-                self.follow_traces(payers, counts).await?.any().is_some_and(|payment| !payment.is_rejected())
-            }
+            Some(same) if same.is_rejected() => self
+                .follow_traces(payers, |_| true)
+                .await?
+                .any()
+                .is_some_and(|payment| !payment.is_rejected()),
             Some(_) => false,
         };
         require!(!is_taken, Conflict, "another payment has this key or UETR, so this one was not made");

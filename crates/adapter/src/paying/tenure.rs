@@ -283,7 +283,6 @@ impl Adapter {
             && self.client.generation() == generation;
         if has_begun && !std::mem::replace(&mut contest.has_had_tenure, true) {
             self.raises.forget_up_to(height);
-            self.iso.undone_accepts.forget();
         }
         let (ending, checked) = (watch::Sender::new(None), Mutex::new(Ok(Instant::now())));
         Ok(has_begun.then(|| {

@@ -234,16 +234,9 @@ fn a_caller_gets_the_receipt_of_its_own_line_from_before_the_upgrade() {
 
 /// Runs `test` with both banks' adapters and the pacs.008, once a loss has undone its accept and its hold has expired.
 fn after_an_undone_accept(test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter; 2], &str)) {
-    after_an_undone_accept_on(Doomed::start(), test);
-}
-
-fn after_an_undone_accept_on(
-    mut doomed: Doomed,
-    test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter; 2], &str),
-) {
     use self::iso_banks::*;
 
-    let mut banks = Banks::new();
+    let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
     (banks.directory, banks.instant_seconds) = (banks.directory.replace("EUR", "XXX"), 40);
     let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
     let message = pacs_008(A, C, &uetr(1)).replace("EUR", "XXX");
@@ -257,17 +250,24 @@ fn after_an_undone_accept_on(
     test(&doomed, &banks, [a, c], &message);
 }
 
+/// A known issue: the key cannot be freed, since another adapter may have called the payment rejected.
 #[test]
+#[should_panic(expected = "the payment needs a new UETR")]
 fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
     use self::iso_banks::*;
 
     after_an_undone_accept(|doomed, _, [a, c], message| {
-        assert_eq!(inbox(&c, "after=0")["letters"], json!([]), "the letter has outlasted its hold");
-        expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), "Send its message again");
-        a.get("/v1/payments/5b0e7c1a-3d42-4f6e-9a10-000000000001").fails(504, "unknown");
-        let paying = hold(&a, &c, message.into());
-        expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(1))])), "<TxSts>ACSC<");
-        expect(&paying.join().unwrap(), SETTLED);
+        let reply = std::thread::scope(|scope| {
+            let paying = scope.spawn(|| send(&a, message));
+            let has_letter = || inbox(&c, "after=0")["letters"] != json!([]);
+            doomed.net.folder.await_status(|_| paying.is_finished() || has_letter());
+            if !paying.is_finished() {
+                expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(1))])), "<TxSts>ACSC<");
+            }
+            paying.join().unwrap()
+        });
+        assert!(!reply.contains(&rejected("AB05")), "the payment needs a new UETR");
+        expect(&reply, SETTLED);
         expect(&send(&a, message), REPEATED);
         for bank in [&a, &c] {
             expect(&send(bank, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), SETTLED);
@@ -276,19 +276,28 @@ fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
     });
 }
 
+/// The first adapter runs throughout, and so has seen the accept.
 #[test]
-fn the_payees_rejection_of_a_second_hold_is_final_at_every_adapter() {
+fn an_instant_payment_whose_accept_a_loss_has_undone_stays_rejected_at_both_adapters() {
     use self::iso_banks::*;
 
     after_an_undone_accept(|doomed, banks, [a, c], message| {
-        drop(c);
-        let c = banks.start(&doomed.net.folder, 2, "c");
-        let paying = hold(&a, &c, message.into());
-        send(&c, &pacs_002("RJCT", &[&original(&uetr(1))]));
-        expect(&paying.join().unwrap(), &rejected("MS03"));
-        expect(&send(&a, message), &rejected("MS03"));
-        expect(&send(&banks.start(&doomed.net.folder, 0, "standby"), message), &rejected("MS03"));
+        assert_eq!(inbox(&c, "after=0")["letters"], json!([]), "the letter has outlasted its hold");
+        let enquiry = pacs_028(&[&original(&uetr(1)), &agents(A, C)]);
+        let expect_rejected = |adapter: &Adapter| {
+            [&enquiry, message].iter().for_each(|its| expect(&send(adapter, its), &rejected("AB05")));
+        };
+        expect_rejected(&a);
+        let standby = banks.start(&doomed.net.folder, 0, "standby");
+        expect_rejected(&standby);
+
+        let paying = hold(&standby, &c, pacs_008(A, C, &uetr(2)).replace("EUR", "XXX"));
+        expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(2))])), "<TxSts>ACSC<");
+        expect(&paying.join().unwrap(), SETTLED);
+        [&a, &standby].into_iter().for_each(expect_rejected);
+        expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(1))])), &rejected("AB05"));
         assert_eq!(doomed.run("balance 0").done()["held"], 0);
+        assert_eq!(doomed.run("balance 2").done()["balance"], 1005);
     });
 }
 
@@ -300,36 +309,6 @@ fn an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_a
             let reply = send(&banks.start(&doomed.net.folder, 0, dir), message);
             [&rejected("AB05"), "This repeats"].iter().for_each(|part| expect(&reply, part));
         }
-    });
-}
-
-/// A known issue: a standby has not seen the accept, and cannot tell that the bank has heard of no rejection.
-#[test]
-#[should_panic(expected = "the payment needs a new UETR")]
-fn a_standby_holds_an_instant_payment_again_whose_accept_a_loss_has_undone() {
-    after_an_undone_accept(|doomed, banks, [a, _c], message| {
-        let reply = send(&banks.start(&doomed.net.folder, 0, "standby"), message);
-        // It still has its note of the accept, and must neither pay nor reject.
-        expect(&send(&a, message), "<TxSts>PDNG<");
-        assert_eq!(doomed.run("balance 0").done()["held"], 0);
-        assert!(!reply.contains(&rejected("AB05")), "the payment needs a new UETR");
-    });
-}
-
-/// A known issue: an adapter of release 0.7.0 can run there, and would call the payment rejected once a second hold had settled.
-#[test]
-#[should_panic(expected = "the payment needs a new UETR")]
-fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again_on_an_older_network() {
-    use switchyard_harness::testnet::Spec;
-    use switchyard_types::{FaultModel, FormatVersion};
-
-    let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
-    (spec.version, spec.test.opening_balance) = (FormatVersion::V3, 1000);
-    let mut net = Net::write(&spec);
-    net.start_all();
-    after_an_undone_accept_on(Doomed::of(net), |_, _, [a, c], message| {
-        assert_eq!(iso_banks::inbox(&c, "after=0")["letters"], json!([]));
-        assert!(!send(&a, message).contains(&rejected("AB05")), "the payment needs a new UETR");
     });
 }
 
