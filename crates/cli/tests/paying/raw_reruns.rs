@@ -81,6 +81,27 @@ fn issue_again(net: Net, meanwhile: impl FnOnce(&Net)) {
     assert_eq!(balance(&net.folder, 20), OPENING + 100, "one name has issued twice");
 }
 
+/// A known issue. The other payer has used the name for a job whose issue came from another account.
+#[test]
+#[should_panic(expected = "cause: Conflict")]
+fn known_bug_a_former_issuers_job_with_another_payer_is_called_a_conflict() {
+    let Net { folder, processes: _running } = &Net::in_version(FormatVersion::V3, 4, OPENING);
+    let key = SecretKey::from_seed(&[7; 32]);
+    folder.run(&format!("account rekey 2 --public-key {}", key.public_key())).done();
+    let pay_under_new_issuer = || {
+        let motion =
+            format!("currency now --code EUR --issuer 1 --existing-money --public-key {}", key.public_key());
+        let issuer = folder.run(&motion).done()["account"].as_u64().unwrap() as u32;
+        let job = Job::new("funding", [line(Operation::Issue, issuer), line(Operation::Pay, 2)]);
+        folder.with_client(async |client, _| client.pay(&key, &job).await.map(drop))
+    };
+    assert!(pay_under_new_issuer().is_ok(), "the first run fails");
+    folder.run("upgrade now --to 4").done();
+    let refusal = pay_under_new_issuer().unwrap_err();
+    assert_eq!(balance(folder, 20), OPENING + 200);
+    assert!(refusal.is_refusal(Cause::Used), "{refusal:?}");
+}
+
 /// Gives so many `orders` that each open 65,536 accounts, and then names an issuer.
 pub fn name_an_issuer_after(folder: &Folder, orders: u32) -> u64 {
     let key = crate::new_key(folder, "own.key");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::Value;
-use switchyard_client::{Client, Error, Network, Options};
+use switchyard_client::{Client, Error, Job, Network, Options};
 use switchyard_types::*;
 
 use crate::calendar::{Calendar, DAY, OPENING};
@@ -108,6 +108,22 @@ fn status_calls_no_network_stalled_for_the_callers_clock() {
         let status = run_off(calendar, seconds, "status");
         assert!(status.exit == 3 && status.json["state"] == "clocks_differ", "{status:?}");
     }
+}
+
+/// A known issue. A library dates its submissions by the newest block that it knows, if that is later than its clock.
+#[test]
+#[should_panic(expected = "status says \"clocks_differ\"")]
+fn known_bug_status_says_that_a_slow_machine_cannot_pay_although_it_can() {
+    let calendar = &Calendar::start(None);
+    // This process's clock is many hours behind the validators'.
+    calendar.run("transfer --from 6 --to 7 --amount 1").done();
+    calendar.net.folder.with_client(async |client, keys| {
+        client.latest_header().await.unwrap();
+        client.pay(&*keys, &Job::new("rent", [transfer(8, 9, 1)])).await.unwrap();
+    });
+    assert_eq!(calendar.balance(9), OPENING + 1);
+    let status = calendar.net.folder.run("status");
+    assert_eq!(status.exit, 0, "status says {}", status.json["state"]);
 }
 
 /// The validators keep to the earliest time, which is the caller's, but make only empty blocks by it.

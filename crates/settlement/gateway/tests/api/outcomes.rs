@@ -137,6 +137,52 @@ async fn the_payer_of_a_later_line_is_never_told_that_no_block_holds_it() {
     }
 }
 
+/// The payee has given its accept the id of a payment that account 1 has signed, and that this validator has not seen.
+async fn with_copied_id() -> (Validator, Submission) {
+    let mut validator = Validator::new();
+    let chain = &mut validator.chain;
+    let act = |operation| Action::Lines(vec![Line::new(operation, transfer(1, 2, 30))]);
+    let placed = chain.act(None, act(Operation::Hold { until: chain.now + Duration::from_secs(600) }));
+    let own = chain.pay(1, 3, 5);
+    let hold = placed.content.record_ids()[0].unwrap();
+    let accept = chain.content(None, act(Operation::Accept { hold, held: 30 }));
+    let accept = chain.sign(&account_key(2), Content { id: own.content.id, ..accept });
+    validator.submit(&placed).await.unwrap();
+    validator.submit(&accept).await.unwrap();
+    (validator, own)
+}
+
+/// A known issue. The others may have settled that payment, so the answer should be `behind`.
+#[tokio::test]
+#[should_panic(expected = "ask by account 2")]
+async fn known_bug_a_cut_off_validator_disowns_a_payers_id_that_an_accept_has_copied() {
+    let (mut validator, own) = with_copied_id().await;
+    let mut api = validator.api();
+    let request = ReceiptRequest {
+        scope: Some(receipt_request::Scope::Account(1)),
+        lookup: Some(receipt_request::Lookup::Id(own.content.id.0.to_vec().into())),
+        ..ReceiptRequest::default()
+    };
+    let cut_off = async {
+        loop {
+            let token = validator.next_read().await;
+            validator.gateway.read_settled(token, ReadVerdict::Behind);
+        }
+    };
+    let answer = tokio::select! { answer = api.get_receipt(request) => answer, () = cut_off => return };
+    let said = format!("{answer:?}");
+    assert_eq!(cause(answer), Cause::Behind, "{said}");
+}
+
+/// A known issue. That payment can still settle. A client then asks for its receipt, and gets `malformed`.
+#[tokio::test]
+#[should_panic(expected = "it is not called pending")]
+async fn known_bug_a_payment_whose_id_an_accept_has_copied_is_not_called_pending() {
+    let (mut validator, own) = with_copied_id().await;
+    let reply = validator.run(validator.api().get_outcomes(about(&[&own]))).await.unwrap().into_inner();
+    assert!(reply.findings[0].pending, "it is not called pending");
+}
+
 #[tokio::test]
 async fn a_flood_is_refused_only_on_its_own_connection_and_for_its_own_kind() {
     let mut validator = Validator::new();

@@ -155,6 +155,37 @@ fn a_new_machine_keeps_a_certificate_for_every_few_blocks_of_replaced_keys() {
     expect_short_commits(&mut cluster);
 }
 
+/// A known issue. The log has all of a stretch's proposals, but only the first of its commits. After the restart nothing has
+/// to be fetched, and the handoff's certificate makes the rest final.
+#[test]
+#[should_panic(expected = "one commit has")]
+fn known_bug_a_stop_during_a_catch_up_on_replaced_keys_leaves_a_long_commit() {
+    let mut cluster = with_laggard(100);
+    cluster.restart(3);
+    cluster.expect_voting(&[3], SOON);
+    (0..3).for_each(|machine| crate::old_keys::replace_key(&mut cluster, machine));
+    cluster.impose(Rule::between(&[3], &[0, 1, 2], Effect::Delay(millis(40))));
+    // The whole stretch then arrives before its certificates do, so its commits are at the log's end.
+    cluster.impose(Rule::one_way(&[0, 1, 2], &[3], Effect::Delay(millis(100))).only(&[Topic::Other]));
+    let start = |cluster: &mut Cluster| {
+        cluster.restart(3);
+        cluster.give(3, Input::Proved(cluster.witness.chain.epochs().clone().into()));
+    };
+    cluster.wipe_data(3);
+    start(&mut cluster);
+    cluster.expect("it has the first epoch", SOON, |cluster| cluster.height(3) > Some(Height(100)));
+    let needed = cluster.machines[3].data_disk.used();
+
+    cluster.wipe_data(3);
+    start(&mut cluster);
+    cluster.fill_disk(3);
+    cluster.machines[3].data_disk.set_capacity(Some(needed - 20_000));
+    cluster.expect("it stops", SOON, |cluster| cluster.height(3).is_none());
+    cluster.mend_disk(3);
+    start(&mut cluster);
+    expect_short_commits(&mut cluster);
+}
+
 #[test]
 fn a_laggard_keeps_a_certificate_for_every_few_blocks_although_its_requests_take_longer_than_its_pings() {
     let mut cluster = with_laggard(300);
