@@ -158,6 +158,7 @@ fn a_restart_after_a_retirement_forgets_no_post_of_the_leaver() {
         doomed.pay(amount);
         doomed.net.processes.kill_all();
         start(&mut doomed.net, &[0, 1, 2]);
+        doomed.net.folder.await_status(|status| voters(status) == [0, 1, 2]);
     }
     doomed.pay(4);
     doomed.net.processes.kill_all();
