@@ -26,16 +26,17 @@ The first fix failed because two adapters could answer differently. The second l
 - The payee's adapter took the same line a second time, and answers and enquiries went to the later hold.
 
 It applied only to networks that were founded in version 4, since an adapter of 0.7.0 reports the first line under a key.
-Its own tests passed. Another model then tried it on real processes, and found four bugs. No release had them.
+Its own tests passed. Another model then tried it on real processes, and found five bugs. No release had them.
 
 | How it showed | The cause |
 |---|---|
 | One invoice was paid twice. The first adapter could not raise its fences after the loss, a standby said `AB05`, and the bank paid under a new UETR. The first adapter then took the keys back, and held the rejected message again. | The assumption was false. A process whose raise has begun and failed [still competes](an-adapter-took-the-keys-back-from-its-standby.md), and it kept its notes. |
 | One invoice was paid twice after two losses. A standby said `AB05` between them, while the first adapter was frozen. | The second loss undid the standby's raise, so the first adapter saw no successor. |
+| A member's second adapter, which had only other keys, said `AB05`. The repeat at the first adapter then settled. | An adapter without the payer's key can have no tenure for it, and was taken for the payee's. |
 | A payee's standby answered a repeated pacs.002 with `AB05`, although the second hold had settled. | It had only the first letter, and looked in the index only if it had no letter. |
 | After a restart, a message whose second hold had been rejected got `PDNG` for good. | The first hold was in the last block that the loss kept. Each start reads that block again and remembers its rejections, and the remembered first hold displaced the second. |
 
-The last two could have been mended. The first two come from the design: a loss can undo the only evidence that another adapter has answered, so a process that sleeps through two losses cannot know.
+The last three might have been mended. The first two come from the design: a loss can undo the only evidence that another adapter has answered, so a process that sleeps through two losses cannot know.
 Paying twice is worse than needing a new UETR, so we removed the second hold and all code that served it.
 
 ## What is fixed

@@ -50,12 +50,18 @@ fn latest_dropped(oldest_line: Option<Timestamp>, block_time: Timestamp) -> Time
     oldest_line.map_or(by_its_rule, |time| time.min(by_its_rule))
 }
 
-/// Waits while blocks are `unread`, and their pace so far would end the reading within [`WAIT_MAX`].
+/// Waits while blocks are `unread`, and the reading may end within [`WAIT_MAX`]. It begins with one block and doubles its
+/// stretches, so its pace shows nothing while the last stretch is over half of all that it has read.
 async fn await_if_quick(unread: impl Fn() -> Result<Option<u64>>) -> Result<()> {
-    let (began, mut all) = (Instant::now(), 1);
+    let (began, mut all, mut left_before, mut stretch) = (Instant::now(), 1, 0, 0);
     while let Some(left) = unread()? {
         all = left.max(all);
-        if began.elapsed() >= WAIT_MAX.mul_f64((all - left) as f64 / all as f64).max(WAIT_MIN) {
+        if left < left_before {
+            stretch = left_before - left;
+        }
+        left_before = left;
+        let share = if 2 * stretch > all - left { 1.0 } else { (all - left) as f64 / all as f64 };
+        if began.elapsed() >= WAIT_MAX.mul_f64(share).max(WAIT_MIN) {
             break;
         }
         sleep(LOOK_INTERVAL).await;
@@ -82,6 +88,31 @@ mod tests {
             await_if_quick(|| Ok(Some(left()).filter(|left| *left > 0))).await.unwrap();
             assert_eq!(began.elapsed().as_millis(), milliseconds, "at {pace} a second");
         }
+    }
+
+    /// Whether it waits for all of 1,500 blocks, whose stretches double, and end after so many `milliseconds`.
+    async fn waits_for(milliseconds: [u128; 11]) -> bool {
+        let began = Instant::now();
+        let stretches = || milliseconds.iter().filter(|end| **end <= began.elapsed().as_millis()).count();
+        let unread = || 1_501u64.checked_sub(1 << stretches());
+        await_if_quick(|| Ok(unread())).await.unwrap();
+        assert!(began.elapsed() <= WAIT_MAX);
+        unread().is_none()
+    }
+
+    /// The first times are those of a real adapter beside a frozen validator.
+    #[tokio::test(start_paused = true)]
+    async fn payments_wait_for_a_reading_whose_stretches_still_grow() {
+        assert!(waits_for([590, 620, 870, 1400, 1660, 1680, 1710, 1740, 2080, 2760, 2880]).await);
+        assert!(!waits_for(std::array::from_fn(|stretch| 900 * (stretch as u128 + 1))).await);
+    }
+
+    /// A known issue: at first it looks like a reading that never advances, for which no bank should wait.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it pays before the keys are read")]
+    async fn payments_wait_for_a_reading_that_begins_late_and_ends_soon() {
+        let milliseconds = std::array::from_fn(|stretch| 1_100 + 30 * stretch as u128);
+        assert!(waits_for(milliseconds).await, "it pays before the keys are read");
     }
 
     #[test]
