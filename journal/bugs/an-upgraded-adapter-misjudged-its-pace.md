@@ -8,7 +8,7 @@
 
 **Fix.** The pace counts only once the stretches have stopped doubling. Until then the adapter waits on, for five seconds at most.
 
-**Tests.** `payments_wait_for_a_reading_whose_stretches_still_grow` replays that trace on a paused clock, and fails without the fix.
+**Tests.** `payments_wait_for_a_reading_whose_stretches_still_grow` replays that trace on a paused clock, and fails without the fix. On release builds, the case above paid once in nine runs of nine.
 
 **Cost.** On a long chain whose first stretches are slow, a start takes up to five seconds longer instead of one, until the forgotten keys are read.
 
