@@ -44,3 +44,7 @@ If one of those reads fails, it asks about all accounts as before. `an_issuer_th
 **Gaps in the rule for founding issuers.** A model that tried it found two reruns that the ledger still takes, from 0.7.0 or without our libraries. If the first run took a `--retry`, its success stands under another label, which the rule does not look up.
 If one submission issues in two currencies and both issuers are new, the rule puts back only one former issuer, so the hash never fits. `scripts/known-issues/open/founders_retried_issue_is_made_again.py` shows the first, and with `CASE=both` the second.
 We did not mend them, since a further change to version 4's rules could not have been tried by somebody else before they were frozen.
+
+**`conflict` in place of `used` (open).** The same model ran a job again under a new issuer, where the job had both an issue and another account's transfer. Python's `pay` raised `conflict`, although the manual promises `used`. It saw this on a network that 0.7.0 had founded.
+The other account has used the name for a job with the former issuer's line, so its record has other contents. From reading the code, the client reports that conflict ahead of the former issuer's record.
+Nothing moves, but the message suggests a new name. We have not tried a cure. `known_bug_a_former_issuers_job_with_another_payer_is_called_a_conflict` shows it with the Rust client.

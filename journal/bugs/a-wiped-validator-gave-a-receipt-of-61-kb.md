@@ -20,3 +20,11 @@ The case without a live peer has no test of its own.
 **Cost.** If three peers in a row stay silent, a catch-up pauses for 2 s. They are asked last from then on.
 
 **What is left.** The commits stay long if those three are slower still, lie, or run 0.7.0, since catching up matters more than short receipts. `known_bug_a_laggard_stores_long_commits_if_no_peer_gives_it_further_certificates` shows that. Commits that are stored already stay as they are.
+
+**A stop during the catch-up (open).** A model that tried the fix on real processes stopped a wiped validator while it caught up on an epoch whose keys had been replaced. Its receipts then had 33 to 120 KB, against about 2 KB at its healthy peers.
+That showed in 3 of 13 catch-ups with a kill, in 7 of 21 with a failed write, and in none of 21 without a stop.
+The log then holds all of the stretch's proposals, but only the first of its commits. A restart restores those proposals, and the handoff's certificate makes them final. A laggard asks for further certificates only after it has fetched a stretch, and here it fetches none.
+
+`known_bug_a_stop_during_a_catch_up_on_replaced_keys_leaves_a_long_commit` shows this with a disk that fills among the commits. Our first tries killed the machine between two events, or failed a whole write. Neither showed it, since the simulated validator wrote the waiting proposals and their commits together.
+
+The likely cure is to ask for certificates whenever the next commit would be long, wherever its proposals came from. We did not try it. It adds a wait to every validator's way to a commit, and nobody could have tested that before the release.

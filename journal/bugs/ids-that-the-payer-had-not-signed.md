@@ -19,3 +19,8 @@
 **The archive** answered `unknown` for an accept that its payer asked for, since it looked only for the asker's own ids. If it has none, it now looks for an entry with that id in which the asker has a part, and names that entry's owner. The first version gave the validators' error, with exit status 1.
 A model that tried it showed that the asker may have settled a submission with the same id, in a block that the archive lacks. So the answer stays `unknown`, with exit status 4.
 `an_archive_tells_a_holds_payer_where_to_find_its_accept` was the expected failure. A search that finds nothing now reads the id's minute of blocks twice.
+
+**A copied id (open).** The same model gave an accept the id of the payer's own submission, and asked the validators. One that was cut off after the accept answered `malformed` with "ask by account", although the others had settled the payer's submission.
+The gateway gives that answer as soon as it finds the accept, before it has any proof of freshness. It also gives it while the payer's submission can still settle, so `outcome` exits with 2 where it should say `pending`.
+Neither answer says that the payment has failed. The cure would be to name the other account only from a fresh state, and to say beside it that the id is still open. That changes what the payer of an ordinary accept hears in its first minute, and we did not try it so close to the release.
+The expected failures are `known_bug_a_cut_off_validator_disowns_a_payers_id_that_an_accept_has_copied` and `known_bug_a_payment_whose_id_an_accept_has_copied_is_not_called_pending`.

@@ -16,3 +16,8 @@ A difference of clocks has a state of its own, `clocks_differ`, since nothing sh
 **Tests.** `status_fails_if_the_validators_clocks_are_so_far_apart_that_the_callers_transfers_wait` and `status_calls_no_network_stalled_for_the_callers_clock` failed without the fixes.
 
 **Cost.** Scripts meet one more state. A validator of release 0.7.0 does not say whether it doubts.
+
+**What is left.** A model that tried the fix saw `clocks_differ` on a slow machine whose transfers then settled. In the runs that we read, one validator's clock was as slow as that machine's.
+`status` compares the clocks with one validator's view. A command sends as soon as any validator agrees with its clock, and the library dates a submission by the newest block that it knows, if that is later than its clock.
+So "no transfer from here can settle" is too strong for a slow clock, although the clocks do differ. We have not tried a cure.
+`known_bug_status_says_that_a_slow_machine_cannot_pay_although_it_can` shows it with a library. The case with a slow validator has no test of its own.
