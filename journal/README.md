@@ -158,6 +158,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [`given_up` named a height far below the true one](bugs/a-kept-height-was-too-low.md)
 - [`given_up` skipped credits that were never printed](bugs/given-up-skipped-unprinted-credits.md)
 - [`init` and `genesis add` could not be run again after a full disk](bugs/founding-steps-after-a-full-disk.md)
+- [`member now` said that nothing was sent, although its motion stood](bugs/member-now-said-that-nothing-was-sent.md)
 - [`not_found` named a height whose block held the payment](bugs/not-found-at-a-height-that-held-it.md)
 - [`order send` said `expired`, and the order then took effect](bugs/an-expired-order-took-effect.md)
 - [`receipt --name --index` saved every line of the submission](bugs/a-receipt-by-name-ignored-its-index.md)
@@ -247,6 +248,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A key that can never sign was called unavailable](bugs/a-key-that-never-signs-was-called-unavailable.md)
 - [A laggard never asked for further payers](bugs/a-laggard-never-asked-for-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A late validator refused a client that had been posted again](bugs/a-late-validator-missed-a-new-post.md)
+- [A later loss dropped what an interrupted loss had kept](bugs/an-interrupted-loss-was-forgotten.md)
 - [A leaver on an empty disk could not help a recovery](bugs/a-leavers-empty-disk-had-no-link.md)
 - [A liar and a cut-off validator were enough witnesses](bugs/a-liar-and-a-cut-off-validator-as-witnesses.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A liar could claim endless strain for the network](bugs/a-liar-claimed-endless-strain.md)
@@ -276,6 +278,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A loss back to before version 3 reused a member's number, and undid an activation](bugs/a-loss-back-to-before-version-3.md)
 - [A loss brought back replaced keys, withdrawn certificates and leavers, and undid freezes](bugs/a-loss-gave-authority-back.md)
 - [A loss did not keep a member's return to an earlier key](bugs/a-return-to-an-earlier-key-was-not-kept.md)
+- [A loss did not say that a cancelled activation was pending again](bugs/a-loss-hid-a-pending-activation.md)
+- [A loss dropped a retirement that was waiting for its epoch to end](bugs/a-loss-dropped-a-waiting-retirement.md)
 - [A loss froze the accounts of a leaver whose successor had left too](bugs/a-successor-that-left-froze-accounts.md)
 - [A loss hid standing blocks that shared an object with undone ones](bugs/a-loss-hid-standing-blocks-of-a-shared-object.md)
 - [A loss kept an unfreeze without the new key before it](bugs/a-kept-unfreeze-let-a-leaked-key-pay.md)
@@ -330,6 +334,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A payee relabelled its payer's debit](bugs/a-payee-relabelled-its-payer-s-debit.md)
 - [A payer forged a letter's currency](bugs/a-payer-forged-a-letter-s-currency.md)
 - [A payer's enquiry about a pacs.008 was compared with too little](bugs/no-copy-of-an-instant-payment.md)
+- [A paying adapter said that the network commits nothing](bugs/a-paying-adapter-said-that-nothing-commits.md)
 - [A payment that settled under 0.3.0 was called refused, and was paid again](bugs/a-name-that-0-3-paid-a-week-later.md)
 - [A peer removed the barrier against earlier releases](bugs/a-peer-removed-the-barrier.md)
 - [A peer with an empty copy was dropped](bugs/a-peer-with-an-empty-copy-was-dropped.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
@@ -424,6 +429,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [After fast clocks, a second loss kept an old order in place of a newer one](bugs/fast-clocks-made-an-old-order-the-newest.md)
 - [After pruning, `--only-refused` paid a reference that a spreadsheet had rewritten](bugs/a-rewritten-reference-after-pruning.md)
 - [After pruning, a repeated `hold accept --receipt` exited with 4 for good](bugs/a-pruned-accept-exited-as-unknown.md)
+- [After two interrupted tries at a loss, validators refused even its own drafter](bugs/a-twice-interrupted-loss-refused-its-own-drafter.md)
 - [An absent token crashed a program that used another](bugs/one-library-under-two-paths.md)
 - [An accept, a release and a later line were said to be in no block](bugs/ids-that-the-payer-had-not-signed.md)
 - [An accepted loss brought leaked keys back, unsaid](bugs/an-accepted-loss-revived-keys.md)
@@ -472,6 +478,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An entry with a far snapshot ended all snapshots](bugs/a-far-snapshot-passed-the-audit.md)
 - [An expired spare certificate made a validator unready](bugs/a-spare-certificate-made-a-validator-unready.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [An idle adapter with a fast clock says that it is ready](bugs/an-idle-adapter-with-a-fast-clock-says-that-it-is-ready.md)
 - [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)
 - [An interrupted recovery forced the members to accept a loss](bugs/an-interrupted-recovery-forced-a-loss.md)
 - [An invoice that a retry had paid was reported as unpaid](bugs/answers-that-left-out-a-retry.md)
@@ -498,6 +505,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An undone retirement shut the member's clients out](bugs/an-undone-retirement-shut-clients-out.md)
 - [An unnamed payment that was first tried under a fast clock hung for as long](bugs/a-signing-from-a-fast-clock-was-stored.md)
 - [An unused decision vouched for keys that were replaced later](bugs/a-decision-vouched-for-replaced-keys.md)
+- [An upgraded adapter misjudged the pace of its reading](bugs/an-upgraded-adapter-misjudged-its-pace.md)
 - [An upgraded adapter paid a key that 0.7.0 had forgotten](bugs/an-upgraded-adapter-paid-a-forgotten-key.md)
 - [An upgraded adapter stopped paying](bugs/an-upgraded-adapter-stopped-paying.md)
 - [Another currency's pause stopped a file](bugs/another-currencys-pause-stopped-a-file.md)
@@ -556,6 +564,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [No alert for a switch without a spare voter](bugs/no-alert-for-a-switch-without-a-spare-voter.md)
 - [Notices of expiry hid a failed revocation](bugs/notices-of-expiry-hid-a-failed-revocation.md)
 - [Offers outside the cap](bugs/offers-outside-the-cap.md)
+- [Old blocks cannot be read in a stall of new machines](bugs/no-old-reads-in-a-stall-of-new-machines.md)
 - [One bad byte in an archiver stopped the archive](bugs/one-bad-byte-stopped-the-archive.md)
 - [One bad setting stopped every change to the TLS files](bugs/one-bad-setting-stopped-revocations.md)
 - [One bank's return used up another's](bugs/one-banks-return-used-up-anothers.md)
