@@ -289,6 +289,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A loss silently dropped a freeze whose sealers had replaced their keys](bugs/new-validator-keys-dropped-kept-orders.md)
 - [A loss that kept a validator key left no quorum](bugs/a-kept-key-left-no-quorum.md)
 - [A loss that went back to version 1 outdated no id](bugs/a-loss-back-to-version-1.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A loss undoes a waiting retirement without listing it](bugs/a-waiting-retirement-was-undone-unlisted.md)
 - [A loss while block time is ahead](bugs/a-loss-while-block-time-is-ahead.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A lost old snapshot stopped pruning for good](bugs/a-lost-old-snapshot-stopped-pruning.md)
 - [A lying leader held block time back](bugs/a-leader-that-held-time-back.md)
@@ -322,6 +323,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A new validator key, and links that knew more than the engine](bugs/links-that-knew-more-than-the-engine.md)
 - [A newcomer could not be set up in a stall](bugs/a-newcomer-could-not-join-in-a-stall.md)
 - [A newer checkpoint hid a named receipt in an archive](bugs/a-newer-checkpoint-hid-a-named-receipt.md)
+- [A newer checkpoint lets no decision pass after an interrupted loss](bugs/a-checkpoint-blocked-an-interrupted-loss.md)
 - [A pacs.002 that copied its payment's agents was refused](bugs/an-answer-with-copied-agents.md)
 - [A page of names that every validator had lost](bugs/a-page-of-names-that-all-had-lost.md)
 - [A paid job was called `unauthorised`](bugs/a-paid-job-called-unauthorised.md)

@@ -6,9 +6,9 @@
 
 **Cause.** A draft builds on the highest seal, and validators take a sealed loss only under a decision that covers it. One validator's word did not make the drafter repeat that loss, and the certified chain left nothing to undo.
 
-**Fix.** If the base is a decision's block just after a certified loss, a draft repeats that loss's generations, numbers, version and orders. They come from the certified handoff and its proposal, so the sealer's word adds nothing to them. The test is `a_draft_covers_the_follow_up_of_a_certified_loss_that_one_validator_has_sealed`, which failed without the fix.
+**What failed.** Commit 54262c61 had a draft repeat a certified loss's generations, numbers, version and orders if the base was a decision's block just after it. That ended the stall, unless the loss had kept members' keys.
+A model that tried it showed a worse bug. The repeated orders and the later ones were fitted into the decision together, which takes members in turns. If an account had changed hands, its replaced key came last, and the account got it back unfrozen.
+Sorting the repeated orders first would not cure the case in which only the old key fits. We undid the fix, since the stall has a way out and loses nothing.
 
-**What is left.** Members' keys are not repeated, since the drafter counts a validator with a kept key as one that cannot vote yet. `known_bug_no_draft_covers_the_follow_up_of_a_loss_that_has_kept_a_members_key` is the expected failure.
-A draft without `--accept-loss` can also pass `propose` on such a block, and validators then refuse it. That has an expected failure too, and we had no time to try a cure. The manual gives the way out of both.
-
-**Cost.** Such a decision lists orders as `kept` that are already in force.
+**It is open.** The manual gives the way out. The expected failures are `known_bug_no_draft_covers_the_follow_up_of_a_certified_loss_that_one_validator_has_sealed` and `known_bug_no_draft_covers_the_follow_up_of_a_loss_that_has_kept_a_members_key`.
+A draft without `--accept-loss` can also pass `propose` on such a block, and validators then refuse it. That has an expected failure too, and we had no time to try a cure.

@@ -82,7 +82,6 @@ fn kept_by(handoff: &Handoff, proposals: &BTreeMap<Digest, Proposal>) -> Option<
     let (mut kept, maker) = (certified.loss()?.salvage, handoff.loss().map(|its| its.decision));
     let ancestors = std::iter::successors(Some(certified), |its| proposals.get(&its.parent)).skip(1);
     if let Some(first) = ancestors.filter_map(Proposal::loss).find(|its| Some(its.decision) == maker) {
-        kept.orders.retain(|its| !first.salvage.orders.contains(its));
         kept.orders.splice(..0, first.salvage.orders);
         kept.leavers.extend(first.salvage.leavers);
     }

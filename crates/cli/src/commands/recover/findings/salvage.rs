@@ -34,17 +34,7 @@ impl Findings {
         let mut salvage = Salvage { adopts_base, ..Salvage::default() };
         self.keep_seats_of(self.newest_lost().unwrap_or(&self.epochs), base, &mut salvage);
         let room = |salvage: &Salvage| SALVAGE_BYTES_MAX.saturating_sub(encode(salvage).len());
-        let repeated = self.handoff_followed_up_by(base).filter(|_| !adopts_base);
-        let mut orders = Vec::new();
-        for step in &self.orders {
-            if let Step::Loss(handoff, kept) = step
-                && Some(&**handoff) == repeated
-            {
-                orders.clone_from(&kept.orders);
-            }
-        }
-        orders.extend(self.lost_orders());
-        salvage.orders = kept::fit(&orders, room(&salvage));
+        salvage.orders = kept::fit(&self.lost_orders(), room(&salvage));
         // A false freeze gives nobody authority. These come last, so that they crowd nothing out.
         let doubted = self.doubted_orders();
         let freezes = doubted.iter().filter_map(kept::freeze_for).map(|(_, freeze)| freeze);

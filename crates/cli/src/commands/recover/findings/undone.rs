@@ -35,8 +35,7 @@ impl Findings {
         // Every checkpoint holds these, so a later loss goes past their numbers even if no validator remembers them.
         let handoffs = || self.lost.iter().flat_map(|lost| self.epochs.missed_recoveries(lost));
         let passed = |chain: &EpochChain| chain.handoffs().generations_passed().collect::<BTreeSet<_>>();
-        let mut sealed = self.sealed_losses();
-        sealed.extend(self.handoff_followed_up_by(base).and_then(Handoff::loss));
+        let sealed = self.sealed_losses();
         let superseded = sealed.iter().flat_map(|loss| loss.supersedes.iter().copied());
         let known: BTreeSet<_> = self.lost.iter().flat_map(passed).collect();
         // Validators build on a sealed loss only if all of its generations are named again, even those that are passed.
@@ -111,13 +110,6 @@ impl Findings {
             .filter(|loss| losses.iter().filter(|its| its == loss).count() > self.liars())
             .cloned()
             .collect()
-    }
-
-    /// Present if `base` is a decision's block just after a certified one. It may then repeat that one's loss, which the members
-    /// have approved however few have sealed the repeat.
-    pub(super) fn handoff_followed_up_by(&self, base: Frontier) -> Option<&Handoff> {
-        let follows = base.round.is_decided() && base.height == self.certified.height.next();
-        self.epochs.handoffs().last().filter(|its| follows && its.header == self.certified)
     }
 
     /// The lost chains that the file of `decision` must carry: those that other members cannot learn from the validators,
