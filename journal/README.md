@@ -153,6 +153,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [`--only-refused` with the job's own name retried nothing](bugs/only-refused-under-the-jobs-own-name.md)
 - [`account open` gave a second account to a key of release 0.3.0](bugs/a-second-account-after-the-upgrade.md)
 - [`bench` called its retries unsent](bugs/bench-called-its-retries-unsent.md)
+- [`bench` hid what its replay had found](bugs/a-bench-hid-what-its-replay-found.md)
 - [`deal make` failed behind an observer](bugs/a-status-was-not-carried.md)
 - [`deal make` needed a validator](bugs/deal-make-needed-a-validator.md)
 - [`given_up` named a height far below the true one](bugs/a-kept-height-was-too-low.md)
@@ -745,6 +746,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The fifteenth check](checks/the-fifteenth-check.md)
 - [The fourteenth check](checks/the-fourteenth-check.md)
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
+- [The last trials of 0.8.0](checks/the-last-trials-of-0-8.md)
 - [The manual beside the promises of 0.7.0](checks/the-manual-beside-the-promises-of-0-7.md)
 - [The review of the whole](checks/design-review.md)
 - [The seventeenth check](checks/the-seventeenth-check.md)

@@ -60,6 +60,8 @@ impl Findings {
     pub fn merge(&mut self, other: Self) {
         self.wrong += other.wrong;
         self.balances_compared += other.balances_compared;
+        // The replay is merged last, and its examples must not be crowded out.
+        self.examples.truncate(EXAMPLES_MAX - other.examples.len().min(EXAMPLES_MAX / 2));
         self.examples.extend(other.examples);
         self.examples.truncate(EXAMPLES_MAX);
         self.unchecked = self.unchecked.take().or(other.unchecked);

@@ -52,3 +52,12 @@ async fn a_receipt_must_name_a_replayed_block() {
         problems(|cited, _| cited.blocks.extend([(Height(1), Digest::ZERO)])).contains("not in the chain")
     );
 }
+
+#[test]
+fn wrong_answers_during_a_run_leave_room_for_what_the_replay_finds() {
+    let [mut run, mut replay] = <[Findings; 2]>::default();
+    (0..EXAMPLES_MAX).for_each(|_| run.wrong("run".into()));
+    replay.wrong("replay".into());
+    run.merge(replay);
+    assert_eq!((run.examples.len(), run.examples.last().unwrap().as_str()), (EXAMPLES_MAX, "replay"));
+}
