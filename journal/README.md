@@ -742,6 +742,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The check of the promises on version 0.5, on separate machines](checks/the-seventh-check.md)
 - [The check of the promises on version 0.5](checks/the-sixth-check.md)
 - [The checker learns version 4](checks/the-checker-learns-version-4.md)
+- [The closing check of 0.8.0](checks/the-closing-check-of-0-8.md)
 - [The eleventh check](checks/the-eleventh-check.md)
 - [The fifteenth check](checks/the-fifteenth-check.md)
 - [The fourteenth check](checks/the-fourteenth-check.md)
@@ -754,6 +755,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The tenth check](checks/the-tenth-check.md)
 - [The thirteenth check](checks/the-thirteenth-check.md)
 - [The twelfth check](checks/the-twelfth-check.md)
+- [The upgrade to 0.8.0](checks/the-upgrade-to-0-8.md)
 - [The wrong answers of 0.4.0, tried again](checks/the-wrong-answers-of-0-4.md)
 - [Trying rolling upgrades and observers as an operator](checks/trying-upgrades-and-observers.md)
 - [Trying the fixes of 0.8.0](checks/trying-0-8.md)

@@ -31,7 +31,7 @@ The 150 scripts that showed the bugs of 0.7.0 ran once on commit 61c7938e, and 1
 - The script for a newcomer's number stops at a refusal, since version 3 now admits nobody after such a loss. A copy that first activates version 4 passes.
 - The script for undone newcomers expects a leaver to get its seat back in a loss, which version 4 prevents. A copy that expects the remaining members passes.
 
-Of the scripts for older releases' bugs, 102 ran on commit 1e45fd62, and 101 passed. The script of two rivals is too slow for its 15 minutes on a crowded machine, and the races that it finished each had one winner. The 8 that need a patched liar did not run.
+Of the scripts for older releases' bugs, 102 ran on commit 1e45fd62, and 101 passed. The script of two rivals ran out of its 15 minutes after 11 of its 12 races, each of which had one winner. The 8 that need a patched liar did not run.
 
 ## The tests on two cores
 
