@@ -6,7 +6,7 @@ A model that wrote none of the code listed the promises afresh, and ran an exten
 ## The promises
 
 At commit 5fc29646, the manual had dropped none of the 233 promises of release 0.7.0, and no numbered row of [the promises](../../docs/reference/promises.md) was weaker. The guides stated about twenty more weakly.
-Most have their old words again, with the shortfall as a known issue. The tester did not read them again after that.
+Most have their old words again, with the shortfall as a known issue, as the tester confirmed.
 
 These keep narrower words, since the old ones allowed harm. The changelog has a step for each.
 
@@ -39,13 +39,14 @@ No check found a fork or a double payment. These seven failed, once each.
 |---|---|
 | A fence's raise was not on the chain. | It settled in block 634, just as all validators were killed for an accepted loss. The checker's copy of the undone blocks seems to end one or two blocks earlier. |
 | An observer neither halted nor served within 25 s. | It had halted, and was still catching up on an empty disk. |
-| A validator lacked block 6828. | The call timed out, and the chain ended at block 6827. |
+| A machine, probably an observer, lacked block 6828. | The call timed out, and the chain ended at block 6827. |
 | Block 1 could not be read in a stall. | That is [a known issue](../bugs/no-old-reads-in-a-stall-of-new-machines.md). |
 | A newcomer stopped with exit status 1, and its log was not all JSON. | These are two checks. A second process had been started with a key that the first still held. |
 | Nothing was paid for 25 s. | Two of five validators were paused, just after a switch from `raft` to `hotstuff` had been ordered. `hotstuff` tolerates one. |
 
-Seven runs on slightly earlier commits, under all four protocols, failed only the check of that known issue, once.
+Seven full runs on slightly earlier commits, under all four protocols, failed only the check of that known issue, once.
 
 ## What no record checked
 
-The records did not check promises R7 and O11, torn writes, 49 validators, PKCS#11, or the limits on rates and memory. A check need not cover all of its promise. The extensions to the checker are not in this repository.
+The five runs did not check promises P11, P12, R4, R7, O6, O9, O10 and O11. Earlier runs checked R7, O9, O11, O10, and parts of P11 and O6.
+No record covered torn writes, 49 validators, PKCS#11, or the limits on rates and memory. A check need not cover all of its promise. The extensions to the checker are not in this repository.

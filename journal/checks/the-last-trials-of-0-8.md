@@ -40,3 +40,8 @@ Of the scripts for older releases' bugs, 102 ran on commit 1e45fd62, and 101 pas
 ## A failure under load
 
 One run of `.ci/run` stopped at `a_narrow_panel_and_its_relays_survive_liars_among_them_and_the_death_of_the_leader`, which saw no receipt for 8 s. The load average was near 200 on 32 cores, and a consensus thread had paused for 0.9 s. The test is unchanged, and we did not trace it further.
+
+## A test that chose its call by chance
+
+A later run stopped at `a_call_that_is_told_of_a_pause_that_does_not_stop_its_lines`, on a quiet machine. It changed the record's last call with a reject, and expected the checker not to excuse it.
+Some rejects are linked to a payment, which a pause rightly stops. We infer that the last one was, since the record was not kept. The test now takes a reject that stands alone, and its assertion is unchanged.

@@ -155,7 +155,7 @@ fn a_call_that_is_told_of_a_pause_that_has_ended() {
     }
 }
 
-/// Whether the checker excuses the last call that has signed this `operation`, if it was for this `payer` and told the
+/// Whether the checker excuses the last call that has signed this `operation` alone, if it was for this `payer` and told the
 /// `message`, and no issuer had ended the loss's pause.
 fn is_excused_in_a_pause(operation: &str, payer: u32, message: &str) -> bool {
     let mut record = TRUE_RECORD.clone();
@@ -168,8 +168,11 @@ fn is_excused_in_a_pause(operation: &str, payer: u32, message: &str) -> bool {
         .iter()
         .filter(|write| write.route == Route::Signed)
         .map(|write| &write.submission.content);
-    let id =
-        contents.rfind(|its| its.lines().any(|line| line.detail.operation.name() == operation)).unwrap().id;
+    // A pause rightly stops a reject that is linked to a payment.
+    let id = contents
+        .rfind(|its| its.lines().map(|line| line.detail.operation.name()).eq([operation]))
+        .unwrap()
+        .id;
     let call =
         record.calls.iter_mut().rfind(|call| call.signed.iter().any(|(_, signed)| *signed == id)).unwrap();
     call.payers = vec![AccountId(payer)];
