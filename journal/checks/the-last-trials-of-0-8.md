@@ -45,3 +45,9 @@ One run of `.ci/run` stopped at `a_narrow_panel_and_its_relays_survive_liars_amo
 
 A later run stopped at `a_call_that_is_told_of_a_pause_that_does_not_stop_its_lines`, on a quiet machine. It changed the record's last call with a reject, and expected the checker not to excuse it.
 Some rejects are linked to a payment, which a pause rightly stops. We infer that the last one was, since the record was not kept. The test now takes a reject that stands alone, and its assertion is unchanged.
+A model that had not written the change judged it as strict.
+
+## A drill that did not know of kept freezes
+
+One of 16 repeats of that test's drill broke `ledger`. Its loss had come between a freeze and its unfreeze, and the decision listed the freeze as kept. The validators were right, and the drill's replay did not know that a loss keeps freezes.
+The record now lists the decision's freezes, and the replay applies them. It takes them from the decision, so the drill does not check that the decision keeps the right ones.

@@ -11,7 +11,7 @@ use switchyard_types::*;
 use super::chain::Chain;
 use super::crypto::{SUBMISSION, Signatures, account_key};
 use super::{Findings, Promise, map_in_parallel};
-use crate::record::{Record, Sighting};
+use crate::record::{IncidentKind, Record, Sighting};
 
 /// A proposal may release as few as 64 holds, and may make several blocks before it does. A drill has too few holds to need more
 /// blocks than this.
@@ -85,6 +85,9 @@ impl<'a> Books<'a> {
                 books.run(header, entry, findings);
             }
             books.model.end_block(header);
+            if chain.losses.contains(header) {
+                books.keep_freezes(record, header.height);
+            }
             books.currencies.set(header.height, &books.model.currencies);
             if header.height.0.is_multiple_of(RELEASE_BLOCKS_MAX)
                 && let Some(earlier) = chain.block(Height(header.height.0.saturating_sub(RELEASE_BLOCKS_MAX)))
@@ -102,6 +105,22 @@ impl<'a> Books<'a> {
             books.check_all_were_sent(record, findings);
         }
         books
+    }
+
+    /// Applies the freezes that the members' decision has kept, if its loss is the block at `height`.
+    fn keep_freezes(&mut self, record: &Record, height: Height) {
+        let frozen = record.incidents.iter().rev().find_map(|incident| match &incident.kind {
+            IncidentKind::Recovered { undoes_after: Some(kept), frozen } if kept.next() == height => {
+                Some(frozen)
+            }
+            _ => None,
+        });
+        for &account in frozen.into_iter().flatten() {
+            let holding = self.model.account_mut(account);
+            let changes = self.accounts.entry(account).or_insert_with(|| Changes::new(*holding));
+            holding.frozen = true;
+            changes.set(height, holding);
+        }
     }
 
     pub fn holding(&self, account: AccountId, height: Height) -> Option<Holding> {

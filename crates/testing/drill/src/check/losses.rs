@@ -18,7 +18,7 @@ pub struct Losses(Vec<Undoing>);
 impl Losses {
     pub fn new(record: &Record, chain: &Chain, books: &Books) -> Self {
         let undoings = record.incidents.iter().filter_map(|incident| {
-            let IncidentKind::Recovered { undoes_after: Some(kept) } = incident.kind else { return None };
+            let IncidentKind::Recovered { undoes_after: Some(kept), .. } = incident.kind else { return None };
             chain.losses.iter().find(|loss| loss.height == kept.next())?;
             let is_kept = |key| books.entries.get(&key).is_some_and(|(height, _)| *height <= kept);
             let sent = first_sent(record).into_iter().filter_map(|(key, sent)| is_kept(key).then_some(sent));

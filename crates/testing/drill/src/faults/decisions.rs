@@ -55,6 +55,7 @@ impl Stage {
             self.command(&format!("approve {file} --member {member} --accept-risk"))?;
         }
         self.command(&format!("submit {file}"))?;
+        let frozen = self.freezes_kept_by(&file)?;
 
         let client = &self.scene.client;
         self.runtime.block_on(client.latest_header())?;
@@ -69,11 +70,19 @@ impl Stage {
         let base = self.runtime.block_on(client.block(Height(recovery.0 - 1)))?.block.header;
         // The follower must note no block between the record's going back and its own.
         let (mut tip, kept) = (self.scene.tip.lock(), base.height);
-        self.note(began, &[], IncidentKind::Recovered { undoes_after: may_lose.then_some(kept) });
+        self.note(began, &[], IncidentKind::Recovered { undoes_after: may_lose.then_some(kept), frozen });
         if may_lose && tip.height > kept {
             *tip = base;
         }
         Ok(kept)
+    }
+
+    fn freezes_kept_by(&self, file: &str) -> Result<Vec<AccountId>> {
+        let bytes = std::fs::read(self.processes.folder(ValidatorId(0)).join("..").join(file))?;
+        let decision: serde_json::Value = serde_json::from_slice(&bytes)?;
+        let orders = decision["motion"]["undone"]["salvage"]["orders"].as_array().into_iter().flatten();
+        let accounts = orders.filter_map(|order| order[1]["freeze"]["account"].as_u64());
+        accounts.map(|number| Ok(AccountId(number.try_into()?))).collect()
     }
 
     fn command(&self, arguments: &str) -> Result<()> {

@@ -85,7 +85,7 @@ impl Record {
                 Event::Sample(sample) => record.samples.push(sample),
                 Event::Call(call) => record.calls.push(call),
                 Event::Incident(incident) => {
-                    if let IncidentKind::Recovered { undoes_after: Some(kept) } = incident.kind {
+                    if let IncidentKind::Recovered { undoes_after: Some(kept), .. } = incident.kind {
                         record.blocks.truncate(kept.0 as usize);
                     }
                     record.incidents.push(incident)

@@ -232,6 +232,8 @@ pub enum IncidentKind {
     /// The members have decided to recover, and have perhaps accepted the loss of the blocks after some height.
     Recovered {
         undoes_after: Option<Height>,
+        /// The accounts whose freezes the decision keeps from the lost blocks. No header lists them.
+        frozen: Vec<AccountId>,
     },
 }
 

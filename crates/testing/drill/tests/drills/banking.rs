@@ -56,7 +56,7 @@ fn inventory(record: &mut Record) -> &mut Inventory {
 /// The last block that the loss kept, and when the members began to decide on it.
 fn loss() -> (Height, Time) {
     let loss = |incident: &Incident| match incident.kind {
-        IncidentKind::Recovered { undoes_after } => Some((undoes_after?, incident.span.began)),
+        IncidentKind::Recovered { undoes_after, .. } => Some((undoes_after?, incident.span.began)),
         _ => None,
     };
     TRUE_RECORD.incidents.iter().find_map(loss).unwrap()

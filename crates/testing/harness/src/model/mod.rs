@@ -185,7 +185,7 @@ impl Model {
         self.accounts.get(account).ok_or(Outcome::UnknownAccount)
     }
 
-    fn account_mut(&mut self, account: AccountId) -> &mut Holding {
+    pub fn account_mut(&mut self, account: AccountId) -> &mut Holding {
         self.accounts.get_mut(account)
     }
 
