@@ -117,7 +117,7 @@ def print_table(role: str, parts: list[Record]) -> None:
     for name in sorted({name for figures in measured.values() for name in figures}):
         column = {number: figures.get(name, 0.0) for number, figures in measured.items()}
         highest = max(column, key=column.__getitem__)
-        if column[highest] > (CORES_MIN if name.startswith(("thread", "queued", "cores")) else 0):
+        if column[highest] > (CORES_MIN if name.startswith(("thread", "queued", "kernel", "cores")) else 0):
             median, top = short(statistics.median(column.values())), short(column[highest])
             row = f"    {name:<50}{median:>10}{top:>10}{highest:>4}"
             print(row if leader is None else f"{row}{short(column[leader]):>11}")

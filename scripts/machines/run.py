@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import usage
 from client import Client
 from plan import Run, in_turn, items, schedule, sleep_until
 from validator import Validator
@@ -70,6 +71,7 @@ class Machine:
             "start": run.start,
             "role": role,
             "fault": run.case.fault,
+            "processor": usage.processor(),
         }
         result |= {"number": hosts.index(self.me), "machines": len(self.validators + self.clients)}
         result["late_s"] = round(max(0.0, time.time() - run.start), 1)

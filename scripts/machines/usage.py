@@ -10,6 +10,7 @@ from pathlib import Path
 
 Figures = dict[str, float]
 
+TICKS = os.sysconf("SC_CLK_TCK")
 SAMPLES_MAX = 30
 PROFILE_SECONDS = 3
 PROFILE_LINES_MAX = 250
@@ -22,10 +23,9 @@ NETWORK_COUNTERS = {
 def counters(pid: int) -> Figures:
     """All that only grows. The name of a thread's counter ends in `#` and the thread's id."""
     ticks = Path("/proc/stat").read_text().split()[1:9]
-    user, nice, system, _, _, interrupts, deferred, stolen = (
-        int(n) / os.sysconf("SC_CLK_TCK") for n in ticks
-    )
+    user, nice, system, idle, on_disk, interrupts, deferred, stolen = (int(n) / TICKS for n in ticks)
     found = {"cores machine": user + nice + system + interrupts + deferred, "cores stolen": stolen}
+    found |= {"cores kernel": system + interrupts + deferred, "cores idle": idle, "cores iowait": on_disk}
     found["page faults"] = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[7])
     tables = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     for names, values in zip(tables[::2], tables[1::2], strict=True):
@@ -38,7 +38,16 @@ def counters(pid: int) -> Figures:
             running, queued, _ = (task / "schedstat").read_text().split()
             found[f"thread {name}#{task.name}"] = int(running) / 1e9
             found[f"queued {name}#{task.name}"] = int(queued) / 1e9
+            in_kernel = (task / "stat").read_text().rpartition(")")[2].split()[12]
+            found[f"kernel {name}#{task.name}"] = int(in_kernel) / TICKS
     return found
+
+
+def processor() -> str:
+    """Its model, and whether it has the instructions that make signatures cheap."""
+    info = Path("/proc/cpuinfo").read_text()
+    model = re.search(r"model name\s*: (.*)", info)
+    return f"{model[1] if model else 'unknown'}, {'with' if 'avx512ifma' in info else 'without'} IFMA"
 
 
 def rates(before: Figures, after: Figures, seconds: float) -> Figures:
