@@ -97,9 +97,11 @@ impl FormatVersion {
     pub const V2: Self = Self(2);
     /// Release 0.7.
     pub const V3: Self = Self(3);
+    /// Release 0.8.
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
     /// A new network starts in it.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// None unless this release knows it.
     pub fn of(number: u32) -> Option<Self> {

@@ -14,7 +14,7 @@ fn refusal(change: impl FnOnce(&mut Genesis)) -> GenesisError {
 
 #[test]
 fn the_version_and_the_protocol_must_be_known() {
-    assert_eq!(refusal(|genesis| genesis.version = 5), GenesisError::Version { found: 5 });
+    assert_eq!(refusal(|genesis| genesis.version = 99), GenesisError::Version { found: 99 });
     let unknown = refusal(|genesis| genesis.protocol = "paxos".into()).to_string();
     assert_eq!(unknown, "the protocol \"paxos\" is unknown; choose one of: pbft, hotstuff, raft");
     assert!(matches!(refusal(|genesis| genesis.protocol = "raft".into()), GenesisError::WrongModel { .. }));
