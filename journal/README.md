@@ -707,6 +707,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-cost.md)
 - [What version 3 costs a plain transfer](measurements/what-version-3-costs-a-plain-transfer.md)
 - [Where an instant payment waits in the adapter](measurements/where-an-instant-payment-waits.md)
+- [Where the night's time goes](measurements/where-the-nights-time-goes.md)
 - [Why four large drills are late](measurements/why-four-large-drills-are-late.md)
 
 ## Checks
