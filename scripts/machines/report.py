@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from phases import print_phases
 from usage import Figures
 
 # One machine's result of one run, or the summary from `bench merge`.
@@ -141,6 +142,7 @@ def main() -> None:
     parser.add_argument(
         "--tables", action="store_true", help="also show threads, stages, memory and counters"
     )
+    parser.add_argument("--phases", action="store_true", help="also show where the time went, in Markdown")
     options = parser.parse_args()
     files = {path.name: path for path in options.results.rglob("[0-9]*-*")}
     runs: dict[tuple[int, str], list[Record]] = defaultdict(list)
@@ -168,6 +170,8 @@ def main() -> None:
             print(f"  TROUBLE {trouble}")
         for role in ("validator", "client") if options.tables else ():
             print_table(role, parts)
+        if options.phases:
+            print_phases(parts)
     print()
     for title, summaries in repeated.items():
         troubled = sum(summary["is_troubled"] for summary in summaries)
