@@ -2,7 +2,7 @@
 
 **Result.** On 49 machines, release 0.8.0 had a p99 of 1,749, 1,819 and 8,339 ms in three nights, against a limit of 140. That is 12 to 60 times the limit.
 It served 15% to 52% of the reads. No checked answer was wrong. The machines were a third idle, and a busy member's transfer spent most of a slow wait before its validator had even batched it.
-Two things set the rest. The one thread that executes is two thirds full on a typical machine and full on the slow ones. And a machine that falls behind stops relaying and fetches its batches one request at a time.
+Two things set the rest. The one thread that executes is two thirds full on a typical machine and full on the slow ones. And a machine that falls behind stops relaying, fetches thousands of batches a second, and stays behind.
 
 ## The question
 

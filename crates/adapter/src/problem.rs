@@ -36,6 +36,8 @@ kinds! {
     WrongCount = 400 "wrong_count" "AM18",
     WrongSum = 400 "wrong_sum" "AM10",
     BadDate = 400 "bad_date" "DT01",
+    TooLate = 400 "too_late" "TM01",
+    Unsupported = 400 "unsupported" "AG03",
     UnknownBank = 400 "unknown_bank" "RC01",
     Mismatch = 400 "mismatch" "AM09",
     BadAmount = 400 "bad_amount" "AM12",

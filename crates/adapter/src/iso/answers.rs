@@ -2,6 +2,7 @@
 
 use switchyard_client::HoldAnswer;
 
+use super::acceptance::accepts;
 use super::evidence::Party;
 use super::mention::{About, Mention};
 use super::search::another_payment;
@@ -19,10 +20,11 @@ const UNSPECIFIED: &str = "MS03";
 impl Adapter {
     pub(super) async fn take_answer(&self, caller: &Caller, mention: &Mention) -> Result<Status> {
         let answer = match &*mention.status {
-            "ACCP" | "ACTC" | "ACSP" | "ACSC" | "ACCC" | "ACWP" => HoldAnswer::Accept(None),
+            status if accepts(status) => HoldAnswer::Accept(None),
             "RJCT" => rejection(if mention.reason.is_empty() { UNSPECIFIED } else { &mention.reason })?,
             _ => return Err(Kind::Malformed.because("an answer has the TxSts ACCP or RJCT")),
         };
+        self.require_met(&mention.terms)?;
         let is_awaited = matches!(mention.about, About::Unnamed | About::Instant);
         require!(
             is_awaited,

@@ -1,4 +1,4 @@
-//! When a settlement date begins.
+//! When a settlement date begins, and which moment a time means.
 
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::{Offset, TimeZone, offset};
@@ -35,6 +35,25 @@ impl SettlementDate {
         };
         read().ok_or_else(|| Kind::BadDate.because("IntrBkSttlmDt is not a date"))
     }
+}
+
+/// The earliest and the latest moment that the `text` of the element `name` can mean. One without a zone may be in that of the
+/// message's `creation`, or in that of this machine.
+pub fn moments(name: &str, text: &str, creation: Option<Offset>) -> Result<[Timestamp; 2]> {
+    let read = || {
+        // XML writes the end of a day in this way too.
+        let (text, days) =
+            (text.replacen("T24:00:00", "T00:00:00", 1), i64::from(text.contains("T24:00:00")));
+        let pieces = Pieces::parse(&text).ok()?;
+        let local = pieces.date().checked_add(jiff::Span::new().days(days)).ok()?.to_datetime(pieces.time()?);
+        let zones = match pieces.to_numeric_offset() {
+            Some(own) => [TimeZone::fixed(own), TimeZone::fixed(own)],
+            None => [creation.map_or_else(TimeZone::system, TimeZone::fixed), TimeZone::system()],
+        };
+        let [a, b] = zones.map(|zone| local.to_zoned(zone).ok().map(|it| it.timestamp().as_microsecond()));
+        Some([a?.min(b?), a?.max(b?)].map(|micros| Timestamp(micros.try_into().unwrap_or(0))))
+    };
+    read().ok_or_else(|| Kind::BadDate.because(format!("{name} is not a time, or has no date")))
 }
 
 pub fn zone_of(date_and_time: &str) -> Option<Offset> {

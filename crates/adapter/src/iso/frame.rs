@@ -28,7 +28,7 @@ impl Frame {
     }
 
     /// Of the message whose transactions are the children of `root` with the name `transaction`.
-    pub fn of(root: Node, transaction: &str, rules: Rules) -> Result<Self> {
+    pub fn of<'a>(root: Node<'a, 'a>, transaction: &str, rules: Rules) -> Result<Self> {
         let (name, namespace) = (root.tag_name().name(), namespace_of(root));
         let (mut start, mut end, mut terms) = (Part::default(), Part::default(), String::new());
         start.out.open("Document", [("xmlns", namespace)]);
@@ -43,14 +43,8 @@ impl Frame {
             }
         }
         [name, "Document"].iter().for_each(|name| end.out.close(name));
-        let is_header = |node: &Node| {
-            rules == Rules::Present
-                && node.tag_name().name() == "AppHdr"
-                && !node.ancestors().any(|ancestor| ancestor == root)
-        };
-        let mut headers = root.document().descendants().filter(is_header);
-        let application_header = headers.next().map(|header| Part::of(header, "")).transpose()?;
-        require!(headers.next().is_none(), Malformed, "AppHdr comes twice");
+        let header = if rules == Rules::Present { application_header(root)? } else { None };
+        let application_header = header.map(|header| Part::of(header, "")).transpose()?;
         let frame = Self { start: start.out.0, end: end.out.0, application_header, terms };
         require!(
             frame.envelope("").len() <= FRAME_BYTES_MAX,
@@ -69,6 +63,17 @@ impl Frame {
         let Some(header) = &self.application_header else { return self.document(transaction) };
         [DECLARATION, "<Envelope>", header, &self.start, transaction, &self.end, "</Envelope>"].concat()
     }
+}
+
+/// The `AppHdr` in the envelope around a message's `root`.
+pub fn application_header<'a>(root: Node<'a, 'a>) -> Result<Option<Node<'a, 'a>>> {
+    let is_header = |node: &Node| {
+        node.tag_name().name() == "AppHdr" && !node.ancestors().any(|ancestor| ancestor == root)
+    };
+    let mut headers = root.document().descendants().filter(is_header);
+    let first = headers.next();
+    require!(headers.next().is_none(), Malformed, "AppHdr comes twice");
+    Ok(first)
 }
 
 /// Returns the header's terms.

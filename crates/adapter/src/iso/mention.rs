@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
+use super::acceptance;
 use super::message::{Ids, Origin, Role, agent, currency, id, ids, transactions};
+use super::terms::Terms;
 use super::xml::{Element, Rules};
 use crate::money::Decimal;
 use crate::problem::Result;
@@ -25,6 +27,8 @@ pub struct Mention {
     pub currency: Option<String>,
     pub status: String,
     pub reason: String,
+    /// Those of an answer. It is an error if the message does not clearly give this answer.
+    pub terms: Result<Terms>,
 }
 
 /// The kind of the message that is mentioned.
@@ -40,7 +44,7 @@ pub enum About {
 }
 
 impl About {
-    fn of(Origin { name, .. }: &Origin) -> Self {
+    pub fn of(name: &str) -> Self {
         let name = name.to_ascii_lowercase().replace(|it: char| !it.is_ascii_alphanumeric(), "");
         let kinds = [
             ("pacs008", Self::Instant),
@@ -66,7 +70,7 @@ impl Group {
     fn read(group: Element) -> Result<Self> {
         let origin = Origin { id: id(group, "OrgnlMsgId")?, name: id(group, "OrgnlMsgNmId")? };
         Ok(Self {
-            about: About::of(&origin),
+            about: About::of(&origin.name),
             origin,
             status: id(group, "GrpSts")?,
             reason: reason_in(group)?,
@@ -116,7 +120,13 @@ pub fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>
             currency: currency(one.at("OrgnlTxRef/IntrBkSttlmAmt")?, Rules::Present)?.map(String::from),
             status: one.text("TxSts")?.unwrap_or(group.status.clone()),
             reason: reason_in(one)?.or(group.reason.clone()).unwrap_or_default(),
+            terms: Ok(Terms::default()),
         })
     };
-    transactions(root, element)?.into_iter().map(read).collect()
+    let elements = transactions(root, element)?;
+    let mut all = elements.iter().copied().map(read).collect::<Result<Vec<_>>>()?;
+    if are_answers {
+        acceptance::judge(root, &elements, &mut all);
+    }
+    Ok(all)
 }

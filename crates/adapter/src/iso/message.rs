@@ -1,5 +1,5 @@
-//! What the adapter takes from a message. These few elements have kept their names through all versions of the schemas, and
-//! the rest is for the payee's bank to judge.
+//! What the adapter takes from a message. These few elements have kept their names through all versions of the schemas.
+//! [`Terms`] has the conditions of a payment, and the rest is for the payee's bank to judge.
 
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use super::copy::{ESCAPE_BYTES_MAX, Part, essence};
 use super::date::{SettlementDate, zone_of};
 use super::frame::{Frame, TOTALS};
 use super::mention::{Mention, mentions};
+use super::terms::{Heading, Terms};
 use super::xml::{self, Element, Rules};
 use crate::money::Decimal;
 use crate::problem::{Kind, Result, require};
@@ -73,6 +74,8 @@ pub struct Instruction {
     /// Its whole element.
     contents: String,
     pub frame: Arc<Frame>,
+    /// An error if it must not be paid anew. Its message is still read, since an earlier release may have paid it.
+    pub terms: Result<Terms>,
 }
 
 impl Instruction {
@@ -161,7 +164,7 @@ fn payments<'a>(
     let creation = header.text("CreDtTm").ok().flatten().unwrap_or_default();
     let zone = zone_of(&creation);
     let created = creation.get(..10).and_then(|day| SettlementDate::parse(day, zone).ok());
-    let mut copied = 0;
+    let (heading, mut copied) = (Heading::read(root), 0);
     let read = |one: Element<'a>| {
         let party = |role: &Role, others| {
             role.bank(one, others)?
@@ -199,6 +202,10 @@ fn payments<'a>(
             essence: essence(whole)?,
             contents,
             frame: frame.clone(),
+            terms: heading
+                .as_ref()
+                .map_err(Clone::clone)
+                .and_then(|its| its.of_payment(one, [payers, payees])),
         })
     };
     let all = transactions(root, element)?.into_iter().map(read).collect::<Result<Vec<_>>>()?;
@@ -278,12 +285,16 @@ pub fn agent(parent: Element, path: &str) -> Result<Option<String>> {
             return Ok(Some(bic));
         }
     }
+    bank.0.map(|_| clearing_id(bank)).transpose()
+}
+
+/// That of a `FinInstnId`, or else nothing.
+pub fn clearing_id(bank: Element) -> Result<String> {
     let member = bank.at("ClrSysMmbId")?;
-    let name = match (id(member, "ClrSysId/Cd")?, id(member, "MmbId")?) {
+    Ok(match (id(member, "ClrSysId/Cd")?, id(member, "MmbId")?) {
         (system, id) if system.is_empty() || id.is_empty() => id,
         (system, id) => format!("{system}:{id}"),
-    };
-    Ok(bank.0.map(|_| name))
+    })
 }
 
 /// It refuses a `Ccy` with a prefix, since readers differ in whether that is the currency.

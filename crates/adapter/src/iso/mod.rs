@@ -1,14 +1,17 @@
 //! ISO 20022. The ledger carries a payment's amount, its UETR and the salted digest of its message. The message itself goes
 //! from the payer's adapter to the payee's, with the receipt of that line.
 
+mod acceptance;
 mod agreement;
 mod answers;
 mod camt;
+mod conditions;
 mod copy;
 mod courier;
 mod date;
 mod decoder;
 mod directory;
+mod elements;
 mod enquiries;
 mod evidence;
 mod former;
@@ -32,6 +35,9 @@ mod routes;
 mod search;
 mod standing;
 mod status;
+mod terms;
+#[cfg(test)]
+mod terms_tests;
 #[cfg(test)]
 mod tests;
 mod turns;

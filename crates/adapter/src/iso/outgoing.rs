@@ -123,6 +123,7 @@ impl Adapter {
         let (directory, Instruction { payer, currency, date, .. }) = (&self.iso.directory, instruction);
         let is_due = date.is_none_or(|date| date.start <= now());
         require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
+        self.require_payable(instruction)?;
         let unit = self.unit_named(caller, directory.account(payer, currency)?, currency).await?;
         directory.bank(&instruction.payee)?;
         self.iso.for_callers.require_faithful(instruction).await?;
@@ -164,13 +165,18 @@ impl Adapter {
             }
             _ => (instruction.identities(directory)[0], None),
         };
+        let not_after = self.require_met(&instruction.terms)?.deadline();
         let until = self.client.id_time() + self.config.instant_life();
+        let until = not_after.map_or(until, |deadline| deadline.min(until));
+        if let Some((tag, accounts)) = identity.original.zip(original) {
+            self.require_original_amount(instruction, tag, accounts, unit)?;
+        }
         let line = instruction.line(accounts, identity, unit, &self.iso.salt(identity.key), until)?;
         self.keep_copy(instruction, &line, self.client.id_time(), true).await?;
         let life = instruction.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
         let mark = Some(self.iso.mark(instruction, line.transfer.from));
         let paid = self
-            .pay_if(caller, &line, unit, life, Conditions { original, mark, is_unused: is_judged })
+            .pay_if(caller, &line, unit, life, Conditions { original, mark, not_after, is_unused: is_judged })
             .await?;
         if instruction.ids.uetr.is_none() && !paid.is_repeat {
             // If this fails, the copy only counts for less.

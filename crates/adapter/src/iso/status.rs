@@ -9,6 +9,7 @@
 //! | `AM04` | The payer has too little. | `DT01` | `IntrBkSttlmDt` is no date, or is still to come. |
 //! | `AM05` | A different payment has this key. | `NOOR` | A return's original is not known. |
 //! | `AM09` | A return exceeds its original, an answer names another amount, or the payee's directory differs. | `RC01` | A bank is not in the directory. |
+//! | `AG03` | The message does not ask for a payment through this network. | `TM01` | Its time limit has passed. |
 
 use switchyard_types::Timestamp;
 

@@ -37,6 +37,8 @@ pub struct Conditions<'a> {
     /// The payer and the payee of the payment that it returns, which may be former accounts of the same banks.
     pub original: Option<[AccountId; 2]>,
     pub mark: Option<Mark>,
+    /// No block that is dated later may hold the line.
+    pub not_after: Option<Timestamp>,
     /// It is asked during the tenure that signs the line, when the index has all that other adapters have paid.
     pub is_unused: &'a (dyn Fn() -> Result<bool> + Sync),
 }
@@ -56,7 +58,7 @@ impl Adapter {
             line,
             unit,
             life,
-            Conditions { original: None, mark: None, is_unused: &|| Ok(true) },
+            Conditions { original: None, mark: None, not_after: None, is_unused: &|| Ok(true) },
         )
         .await
     }
@@ -113,6 +115,8 @@ impl Adapter {
                     verdict => verdict?,
                 }
             }
+            let is_in_time = conditions.not_after.is_none_or(|deadline| self.client.id_time() <= deadline);
+            require!(is_in_time, TooLate, "its time limit has passed");
             // A caller that has given up may have been told since that no payment is on its way.
             require!(
                 caller.is_waiting(),
@@ -120,7 +124,7 @@ impl Adapter {
                 "the request's connection was closed before it was signed"
             );
             if let Some(Included { booked, receipt }) =
-                self.send(tenure, signing_key, line.clone(), conditions.mark, claims, &mut signings).await?
+                self.send(tenure, signing_key, line.clone(), &conditions, claims, &mut signings).await?
             {
                 let moves = booked.outcome != Outcome::Paused;
                 require!(

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 use super::claims::Claim;
 use super::keys::KeyNumber;
 use super::mark::Mark;
+use super::payments::Conditions;
 use super::strays::Strays;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
@@ -52,6 +53,7 @@ struct Order {
     key: KeyNumber,
     line: Line,
     mark: Option<Mark>,
+    not_after: Option<Timestamp>,
     claims: Vec<Claim>,
     /// The submission that has the line, once it is signed.
     signed: Arc<OnceLock<SubmissionId>>,
@@ -123,14 +125,23 @@ impl Adapter {
         tenure: Arc<Tenure>,
         key: KeyNumber,
         line: Line,
-        mark: Option<Mark>,
+        &Conditions { mark, not_after, .. }: &Conditions<'_>,
         claims: Vec<Claim>,
         signings: &mut Vec<SubmissionId>,
     ) -> Result<Option<Included>> {
         let (reply, answer) = oneshot::channel();
         let signed = Arc::new(OnceLock::new());
-        let order =
-            Order { adapter: self.clone(), tenure, key, line, mark, claims, signed: signed.clone(), reply };
+        let order = Order {
+            adapter: self.clone(),
+            tenure,
+            key,
+            line,
+            mark,
+            not_after,
+            claims,
+            signed: signed.clone(),
+            reply,
+        };
         self.sender.queue.send(order).expect("the signer runs as long as the adapter");
         let answer = answer.await;
         signings.extend(signed.get());
@@ -147,12 +158,13 @@ fn sign_all(
 ) -> (Vec<Submission>, Vec<Vec<Order>>) {
     orders.retain(|order| !order.tenure.has_ended());
     // The sort is stable, so an account's lines with one mark keep the order of their requests.
-    orders.sort_by_key(|order| (order.key, order.mark));
+    orders.sort_by_key(|order| (order.key, order.mark, order.not_after));
     let (mut orders, mut signed) = (VecDeque::from(orders), (Vec::new(), Vec::new()));
-    while let Some((key, mark, tenure)) =
-        orders.front().map(|first| (first.key, first.mark, first.tenure.clone()))
+    let shared = |order: &Order| (order.key, order.mark, order.not_after);
+    while let Some((its @ (key, ..), tenure)) =
+        orders.front().map(|first| (shared(first), first.tenure.clone()))
     {
-        let fits = |next: &&Order| (next.key, next.mark) == (key, mark) && Arc::ptr_eq(&next.tenure, &tenure);
+        let fits = |next: &&Order| shared(next) == its && Arc::ptr_eq(&next.tenure, &tenure);
         let most = lines_max.get(&key).copied().unwrap_or(SUBMISSION_LINES_MAX);
         let wanted = orders.iter().take(most).take_while(fits).count();
         let (count, signing) = sign_most(wanted, |count| sign(&orders.make_contiguous()[..count], marked));
@@ -191,8 +203,9 @@ fn sign_most<T>(
 }
 
 fn sign(group: &[Order], marked: &mut u32) -> Result<Submission, Error> {
-    let Order { adapter, tenure, key, mark, .. } = &group[0];
+    let Order { adapter, tenure, key, mark, not_after, .. } = &group[0];
     let terms = tenure.terms(*key).expect("a payment's tenure has the fence of its key");
+    let terms = Terms { not_after: *not_after, ..terms };
     let action = Action::Lines(group.iter().map(|order| order.line.clone()).collect());
     let (client, signer) = (&adapter.client, &*adapter.keys.get(*key).signer);
     let Some(mark) = mark else { return client.try_sign(terms, signer, None, action) };

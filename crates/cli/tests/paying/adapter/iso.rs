@@ -111,6 +111,58 @@ fn an_instant_payment_is_accepted_rejected_timed_out_or_returned() {
 }
 
 #[test]
+fn money_moves_only_when_the_message_says_so() {
+    let net = start_net();
+    let banks = Banks::start(&net.folder);
+    let adding =
+        |message: String, more: &str| message.replace("</CdtTrfTxInf>", &format!("{more}</CdtTrfTxInf>"));
+    let expiry = |seconds| {
+        let time = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(seconds);
+        format!("<XpryDtTm>{time}</XpryDtTm>")
+    };
+    let copy_of = |message: &str| {
+        format!("<E><AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>{}</E>", message.split_once("?>").unwrap().1)
+    };
+    // None of these uses the key up, so the cover can still pay under it.
+    let cover = adding(message("009", 1), &expiry(3_600));
+    let two_payees =
+        "BBBBFRPP</BICFI><ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>0210</MmbId></ClrSysMmbId>";
+    for (unpaid, reason) in [
+        (cover.replace("CLRG", "COVE"), "AG03"),
+        (copy_of(&cover), "AG03"),
+        (adding(message("009", 1), &expiry(-1)), "TM01"),
+        (cover.replace("BBBBFRPP</BICFI>", &two_payees.replace("BBBBFRPP", "CCCCITMM")), "RC01"),
+    ] {
+        expect(&send(&banks.a, &unpaid), &rejected(reason));
+    }
+    assert_eq!(balance(&net.folder, 0), OPENING);
+    let cover = cover.replace("BBBBFRPP</BICFI>", two_payees);
+    expect(&send(&banks.a, &cover), "<TxSts>ACSC<");
+    expect(&send(&banks.a, &copy_of(&cover)), REPEATED);
+    let paid = OPENING - balance(&net.folder, 0);
+
+    let return_of = |amount: u64| {
+        let original = format!(
+            "<OrgnlIntrBkSttlmAmt Ccy='EUR'>{}.{:02}</OrgnlIntrBkSttlmAmt>",
+            amount / 100,
+            amount % 100
+        );
+        message("004", 1).replace("-9a10-", "-9a19-").replace("<RtrdIntr", &(original + "<RtrdIntr"))
+    };
+    expect(&send(&banks.b, &return_of(paid + 1)), &rejected("AM09"));
+    expect(&send(&banks.b, &return_of(paid)), "<TxSts>ACSC<");
+    let before = balance(&net.folder, 1);
+
+    // The adapter would hold it for ten minutes. An answer that contradicts itself leaves it to its own time limit.
+    let group = "</GrpHdr><OrgnlGrpInfAndSts><GrpSts>RJCT</GrpSts></OrgnlGrpInfAndSts>";
+    let [_, answered, result] =
+        banks.pay(&adding(message("008", 2), &expiry(8)), &message("002", 2).replace("</GrpHdr>", group));
+    expect(&answered, "GrpSts is RJCT");
+    expect(&result, &rejected("AB05"));
+    assert_eq!(balance(&net.folder, 1), before);
+}
+
+#[test]
 fn a_delivered_message_outlasts_the_loss_of_the_database() {
     let net = start_net();
     let mut banks = Banks::start(&net.folder);

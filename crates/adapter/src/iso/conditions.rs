@@ -1,0 +1,64 @@
+//! Holds a message's [`Terms`] against the clock, the directory and the books.
+
+use switchyard_client::now;
+use switchyard_types::AccountId;
+
+use super::message::Instruction;
+use super::terms::Terms;
+use crate::books::booked::Booked;
+use crate::books::payment::State;
+use crate::money::Unit;
+use crate::problem::{Result, require};
+use crate::service::Adapter;
+use crate::tag::Tag;
+
+impl Adapter {
+    pub(super) fn require_met<'a>(&self, terms: &'a Result<Terms>) -> Result<&'a Terms> {
+        let terms = terms.as_ref().map_err(Clone::clone)?;
+        terms.require_met(now(), self.client.network().genesis.test.is_some()).map(|()| terms)
+    }
+
+    /// Requires that the message asks for a payment now, and leaves no doubt between which banks.
+    pub(super) fn require_payable(&self, instruction: &Instruction) -> Result<()> {
+        let terms = self.require_met(&instruction.terms)?;
+        let account = |name: &str| self.iso.directory.account(name, &instruction.currency).ok();
+        for (bank, names) in [&instruction.payer, &instruction.payee].into_iter().zip(&terms.names) {
+            // A name that is not listed may be that of a clearing house, or another of the same bank.
+            for other in names.iter().filter(|other| *other != bank) {
+                let agree = account(other).zip(account(bank)).is_none_or(|(a, b)| a == b);
+                require!(agree, UnknownBank, "the message names both {bank} and {other} in one role");
+            }
+        }
+        Ok(())
+    }
+
+    /// Requires that a return's original, which has `tag` and went between these accounts, is for the amount that the return says.
+    pub(super) fn require_original_amount(
+        &self,
+        instruction: &Instruction,
+        tag: Tag,
+        between: [AccountId; 2],
+        unit: Unit,
+    ) -> Result<()> {
+        let is_original = |Booked { line, .. }: &Booked| {
+            !line.detail.is_return && [line.transfer.from, line.transfer.to] == between
+        };
+        for (amount, code) in &self.require_met(&instruction.terms)?.original_amounts {
+            let mut amounts = Vec::new();
+            for booked in self.index.candidates(tag, |it| it.is_payment() && is_original(it))? {
+                let asked = booked.line.transfer.amount;
+                if let State::Settled { amount } = self.index.complete(booked)?.state() {
+                    amounts.extend([asked, amount]);
+                }
+            }
+            let agrees = code.as_ref().is_none_or(|code| code == unit.code())
+                && unit.minor_units(*amount).is_ok_and(|named| amounts.contains(&named));
+            require!(
+                agrees,
+                Mismatch,
+                "the payment with these ids is for another amount than you give as the original's"
+            );
+        }
+        Ok(())
+    }
+}
