@@ -1,6 +1,7 @@
 //! Carries messages to another bank's adapter, over one HTTP/2 connection.
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
@@ -8,14 +9,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::select_ok;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper::{Request, Response, Uri};
+use hyper::{Request, Response, StatusCode, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
+use serde::Deserialize;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -32,13 +35,26 @@ pub const RECALLED_PATH: &str = "/v1/peer/recalled";
 pub const BICS_PATH: &str = "/v1/peer/bics";
 pub const OWNERSHIP_PATH: &str = "/v1/peer/ownerships";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
-const BICS_BYTES_MAX: usize = 4 << 10;
+const ANSWER_BYTES_MAX: usize = 16 << 10;
+const FAILURES_LOGGED_MAX: usize = 16;
+/// Each further address of a name is dialled this much later, as RFC 8305 advises.
+const ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A connection that is silent for this long is given up, which leaves time for another within an instant payment.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 type Link = SendRequest<Full<Bytes>>;
-type Dialled = Result<Link, Box<dyn Error + Send + Sync>>;
+type Failure = Box<dyn Error + Send + Sync>;
+type Dialled = Result<Link, Failure>;
+
+/// The body of an adapter's error.
+#[derive(Deserialize)]
+struct Refusal {
+    error: String,
+    #[serde(rename = "reason")]
+    _reason: String,
+    message: String,
+}
 
 /// The other adapter has not answered, which says nothing of what it has.
 pub struct Silence;
@@ -49,8 +65,8 @@ pub struct Courier {
     base: String,
     tls: Option<TlsConnector>,
     log: fn(&str),
-    /// Why the last try to dial has failed. The log gets each new reason.
-    failure: parking_lot::Mutex<Option<String>>,
+    /// Why calls have failed since the last success.
+    failures: parking_lot::Mutex<Vec<String>>,
     /// Its lock is held while dialling, so an adapter that is down gets one call at a time however many messages wait.
     link: Mutex<Option<(Link, Instant)>>,
     answered_recalls: AtomicU64,
@@ -74,7 +90,7 @@ impl Courier {
             base,
             tls,
             log,
-            failure: Default::default(),
+            failures: Default::default(),
             link: Mutex::default(),
             answered_recalls: 0.into(),
         })
@@ -118,8 +134,14 @@ impl Courier {
 
     /// Those that the other adapter knows. One of release 0.7.0 gives none.
     pub async fn bics_of(&self, question: Bytes) -> Vec<String> {
-        let response = self.exchange(BICS_PATH, question).await;
-        let body = Limited::new(response.into_body(), BICS_BYTES_MAX).collect().await;
+        let response = loop {
+            match self.send(BICS_PATH, question.clone()).await {
+                Ok(response) if !response.status().is_server_error() => break response,
+                _ => sleep(RETRY_PAUSE).await,
+            }
+            self.hang_up(RETRY_PAUSE).await;
+        };
+        let body = Limited::new(response.into_body(), ANSWER_BYTES_MAX).collect().await;
         body.ok().and_then(|body| borsh::from_slice(&body.to_bytes()).ok()).unwrap_or_default()
     }
 
@@ -128,20 +150,57 @@ impl Courier {
         self.post(OWNERSHIP_PATH, ownership).await
     }
 
+    /// Tries until the other adapter itself has answered, and says whether it has agreed.
     async fn post(&self, path: &str, body: Bytes) -> bool {
-        self.exchange(path, body).await.status().is_success()
+        loop {
+            match self.call(path, body.clone()).await {
+                Ok(Ok(())) => break self.note(None),
+                Ok(Err(Refusal { error, message, .. })) => {
+                    // Most other calls only ask, and it is usual that there is nothing to be had.
+                    if path == DELIVERY_PATH {
+                        self.note(Some(format!("it refuses a message: {}", tame(&format!("{error}: {message}")))));
+                    }
+                    return false;
+                }
+                Err(failure) => self.note(Some(failure.to_string())),
+            }
+            sleep(RETRY_PAUSE).await;
+            self.hang_up(RETRY_PAUSE).await;
+        }
+        true
     }
 
-    async fn exchange(&self, path: &str, body: Bytes) -> Response<Incoming> {
-        loop {
-            let request = Request::post([&self.base, path].concat())
-                .header("content-type", DELIVERY_TYPE)
-                .body(Full::new(body.clone()));
-            match self.link().await.send_request(request.expect("its parts are valid")).await {
-                Ok(response) if !response.status().is_server_error() => return response,
-                _ => sleep(RETRY_PAUSE).await,
+    /// A proxy may stand before the other adapter, and answer with any status. So it fails unless the answer has an adapter's form.
+    async fn call(&self, path: &str, body: Bytes) -> Result<Result<(), Refusal>, Failure> {
+        let response = self.send(path, body).await?;
+        let status = response.status();
+        if status == StatusCode::NO_CONTENT {
+            return Ok(Ok(()));
+        }
+        let body = timeout(SILENCE_MAX, Limited::new(response.into_body(), ANSWER_BYTES_MAX).collect()).await;
+        match body.ok().and_then(|body| serde_json::from_slice::<Refusal>(&body.ok()?.to_bytes()).ok()) {
+            Some(refusal) if status.is_client_error() => Ok(Err(refusal)),
+            Some(Refusal { error, .. }) => Err(format!("it answers {status} with {}", tame(&error)).into()),
+            None => Err(format!("something that is no adapter answers {status}").into()),
+        }
+    }
+
+    async fn send(&self, path: &str, body: Bytes) -> Result<Response<Incoming>, Failure> {
+        let request = Request::post([&self.base, path].concat()).header("content-type", DELIVERY_TYPE);
+        let sent = self.link().await.send_request(request.body(Full::new(body))?).await;
+        sent.map_err(|error| format!("a call in HTTP/2 has failed: {error}").into())
+    }
+
+    /// Logs a `failure`, unless it has come before since the last success.
+    fn note(&self, failure: Option<String>) {
+        let mut logged = self.failures.lock();
+        match failure {
+            None => logged.clear(),
+            Some(reason) if logged.len() < FAILURES_LOGGED_MAX && !logged.contains(&reason) => {
+                (self.log)(&format!("cannot reach {}: {reason}", self.uri));
+                logged.push(reason);
             }
-            self.hang_up(RETRY_PAUSE).await;
+            Some(_) => {}
         }
     }
 
@@ -157,17 +216,12 @@ impl Courier {
             if let Some((open, _)) = link.as_ref().filter(|(link, _)| !link.is_closed()) {
                 return open.clone();
             }
-            let dialled =
-                timeout(SILENCE_MAX, Box::pin(self.dial())).await.unwrap_or_else(|late| Err(late.into()));
-            let failure = dialled.as_ref().err().map(ToString::to_string);
-            if std::mem::replace(&mut *self.failure.lock(), failure.clone()) != failure
-                && let Some(reason) = failure
-            {
-                (self.log)(&format!("cannot reach {}: {reason}", self.uri));
-            }
-            match dialled {
+            match Box::pin(self.dial()).await {
                 Ok(new) => *link = Some((new, Instant::now())),
-                Err(_) => sleep(RETRY_PAUSE).await,
+                Err(failure) => {
+                    self.note(Some(failure.to_string()));
+                    sleep(RETRY_PAUSE).await;
+                }
             }
         }
     }
@@ -177,7 +231,26 @@ impl Courier {
             self.uri.host().unwrap_or_default().trim_matches(['[', ']']),
             if self.tls.is_some() { 443 } else { 80 },
         );
-        let socket = TcpStream::connect((host, self.uri.port_u16().unwrap_or(usual_port))).await?;
+        let addresses = lookup_host((host, self.uri.port_u16().unwrap_or(usual_port))).await?;
+        self.dial_any(host, addresses).await
+    }
+
+    /// An address that drops packets holds up no other.
+    async fn dial_any(&self, host: &str, addresses: impl Iterator<Item = SocketAddr>) -> Dialled {
+        let tries = Vec::from_iter(addresses.zip(0..).map(|(address, place)| {
+            Box::pin(async move {
+                sleep(ADDRESS_DELAY * place).await;
+                timeout(SILENCE_MAX, self.dial_one(host, address)).await?
+            })
+        }));
+        if tries.is_empty() {
+            return Err("its name has no address".into());
+        }
+        Ok(select_ok(tries).await?.0)
+    }
+
+    async fn dial_one(&self, host: &str, address: SocketAddr) -> Dialled {
+        let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         match &self.tls {
             Some(tls) => greet(tls.connect(ServerName::try_from(host.to_string())?, socket).await?).await,
@@ -186,10 +259,84 @@ impl Courier {
     }
 }
 
+/// Another's text, fit for one line of the log.
+fn tame(text: &str) -> String {
+    text.chars().filter(|it| !it.is_control()).take(300).collect()
+}
+
 async fn greet(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Dialled {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.timer(TokioTimer::new()).keep_alive_interval(SILENCE_MAX / 2).keep_alive_timeout(SILENCE_MAX);
     let (link, connection) = builder.handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
     Ok(link)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::sync::Arc;
+
+    use hyper::service::service_fn;
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+    const REFUSAL: &str = r#"{"error":"mismatch","reason":"AM09","message":"no"}"#;
+
+    /// It gives these answers in turn, and then none.
+    async fn serve(answers: &[(u16, &'static str)]) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let answers = Arc::new(parking_lot::Mutex::new(Vec::from(answers).into_iter()));
+        let address = listener.local_addr().unwrap();
+        let service = service_fn(move |_| {
+            let (status, body) = answers.lock().next().expect("the courier has called too often");
+            let answer = Response::builder().status(status).body(Full::new(Bytes::from(body)));
+            async { Ok::<_, Infallible>(answer.unwrap()) }
+        });
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+                tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+            }
+        });
+        address
+    }
+
+    fn courier(address: SocketAddr, log: fn(&str)) -> Courier {
+        Courier::new(&format!("http://{address}"), None, log).unwrap()
+    }
+
+    #[tokio::test]
+    async fn only_the_adapters_own_answer_ends_a_delivery() {
+        let others = [(429, ""), (403, r#"{"error":"denied"}"#), (302, ""), (200, "Welcome"), (503, REFUSAL)];
+        for (last, is_stored) in [((204, ""), true), ((400, REFUSAL), false)] {
+            let courier = courier(serve(&[&others[..], &[last]].concat()).await, |_| ());
+            assert_eq!(timeout(PATIENCE, courier.deliver(Bytes::new())).await, Ok(is_stored));
+        }
+    }
+
+    #[tokio::test]
+    async fn the_log_gives_each_reason_once() {
+        static LOG: parking_lot::Mutex<Vec<String>> = parking_lot::Mutex::new(Vec::new());
+        let address = serve(&[(429, ""), (502, ""), (429, ""), (400, REFUSAL)]).await;
+        courier(address, |line| LOG.lock().push(line.into())).deliver(Bytes::new()).await;
+        let log = LOG.lock();
+        assert!(log.len() == 3 && log.iter().zip(["429", "502", "mismatch"]).all(|(its, why)| its.contains(why)));
+    }
+
+    #[tokio::test]
+    async fn an_address_that_drops_packets_holds_up_no_other() {
+        // Linux drops what comes to a listener whose backlog is full.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let full = socket.listen(0).unwrap();
+        let (dead, live) = (full.local_addr().unwrap(), serve(&[(204, "")]).await);
+        let _waiting = TcpStream::connect(dead).await.unwrap();
+        let courier = courier(live, |_| ());
+        let link = courier.dial_any("localhost", [dead, live].into_iter()).await.unwrap();
+        *courier.link.lock().await = Some((link, Instant::now()));
+        assert!(matches!(timeout(PATIENCE, courier.call(DELIVERY_PATH, Bytes::new())).await, Ok(Ok(Ok(())))));
+    }
 }
