@@ -158,7 +158,10 @@ impl Courier {
                 Ok(Err(Refusal { error, message, .. })) => {
                     // Most other calls only ask, and it is usual that there is nothing to be had.
                     if path == DELIVERY_PATH {
-                        self.note(Some(format!("it refuses a message: {}", tame(&format!("{error}: {message}")))));
+                        self.note(Some(format!(
+                            "it refuses a message: {}",
+                            tame(&format!("{error}: {message}"))
+                        )));
                     }
                     return false;
                 }
@@ -323,7 +326,9 @@ mod tests {
         let address = serve(&[(429, ""), (502, ""), (429, ""), (400, REFUSAL)]).await;
         courier(address, |line| LOG.lock().push(line.into())).deliver(Bytes::new()).await;
         let log = LOG.lock();
-        assert!(log.len() == 3 && log.iter().zip(["429", "502", "mismatch"]).all(|(its, why)| its.contains(why)));
+        assert!(
+            log.len() == 3 && log.iter().zip(["429", "502", "mismatch"]).all(|(its, why)| its.contains(why))
+        );
     }
 
     #[tokio::test]
