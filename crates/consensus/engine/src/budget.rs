@@ -77,7 +77,10 @@ const PAIR_BYTES: usize = size_of::<(Option<u16>, u16)>() + 80 + SIGNATURE_BYTES
 pub const KNOWN_QUORUMS_MAX: usize = 128;
 pub const RECENT_CERTIFICATES_MAX: usize = 256;
 pub const WAITING_CERTIFICATES_MAX: usize = 256;
-const QUORUMS_MAX: usize = KNOWN_QUORUMS_MAX + RECENT_CERTIFICATES_MAX + WAITING_CERTIFICATES_MAX;
+/// A laggard's waypoints have room of their own, for two answers, since a busy chain's certificates soon fill the rest.
+pub const WAYPOINTS_MAX: usize = 128;
+const QUORUMS_MAX: usize =
+    KNOWN_QUORUMS_MAX + RECENT_CERTIFICATES_MAX + WAITING_CERTIFICATES_MAX + WAYPOINTS_MAX;
 const SIGNATURE_BYTES: usize = size_of::<(ValidatorId, Signature)>();
 
 const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX

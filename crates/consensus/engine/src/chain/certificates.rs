@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use switchyard_types::*;
 
-use crate::budget::{RECENT_CERTIFICATES_MAX, WAITING_CERTIFICATES_MAX};
+use crate::budget::{RECENT_CERTIFICATES_MAX, WAITING_CERTIFICATES_MAX, WAYPOINTS_MAX};
 
 #[derive(Default)]
 pub struct Certificates {
     /// Beyond the anchor.
     ahead: BTreeMap<Sequence, Certificate>,
-    /// Those of proposals that `ahead` has made final already. They only make commits shorter, so they take the room that
-    /// is left, and nothing is concluded from them.
+    /// Those of proposals that `ahead` has made final already. They only make commits shorter, and nothing is concluded
+    /// from them. If there are too many, the lowest stay.
     waypoints: BTreeMap<Sequence, Certificate>,
     /// The newest that have been committed, oldest first.
     recent: VecDeque<Certificate>,
@@ -56,25 +56,21 @@ impl Certificates {
         let sequence = certificate.statement.slot.sequence;
         self.ahead.entry(sequence).or_insert_with(|| certificate.clone());
         self.waypoints.remove(&sequence);
-        self.shed_waypoint();
         self.ahead.len() <= WAITING_CERTIFICATES_MAX
             || self.ahead.pop_last().is_some_and(|(dropped, _)| dropped != sequence)
     }
 
-    pub fn room(&self) -> usize {
-        WAITING_CERTIFICATES_MAX.saturating_sub(self.ahead.len() + self.waypoints.len())
+    /// How many waypoints just after this sequence would be kept. Commits up to it free all the room.
+    pub fn room_after(&self, sequence: Sequence) -> usize {
+        WAYPOINTS_MAX - self.waypoints.range(..=sequence).count()
     }
 
     pub fn add_waypoint(&mut self, certificate: Certificate) {
         let sequence = certificate.statement.slot.sequence;
         if !self.ahead.contains_key(&sequence) {
             self.waypoints.insert(sequence, certificate);
-            self.shed_waypoint();
         }
-    }
-
-    fn shed_waypoint(&mut self) {
-        if self.ahead.len() + self.waypoints.len() > WAITING_CERTIFICATES_MAX {
+        if self.waypoints.len() > WAYPOINTS_MAX {
             self.waypoints.pop_last();
         }
     }

@@ -165,8 +165,8 @@ impl Chain {
         self.certificates.add_waypoint(certificate.into_inner());
     }
 
-    pub fn room_for_waypoints(&self) -> usize {
-        self.certificates.room()
+    pub fn room_for_waypoints_after(&self, sequence: Sequence) -> usize {
+        self.certificates.room_after(sequence)
     }
 
     pub fn next_certified_after(&self, sequence: Sequence) -> Option<Sequence> {

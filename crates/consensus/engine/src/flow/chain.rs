@@ -87,7 +87,7 @@ impl Core {
 
     /// Holds back the commits that further certificates may shorten, and lets the others go.
     pub(super) fn await_waypoints(&mut self) {
-        let unsettled = self.fetcher.waypoints.unsettled(&self.chain);
+        let unsettled = self.fetcher.waypoints.awaited_after(&self.chain);
         if std::mem::replace(&mut self.chain.awaits_waypoints_after, unsettled) != unsettled {
             self.chain.stirred = true;
             self.fetcher.wake(self.now, ms(0));

@@ -11,5 +11,6 @@ pub mod requester;
 pub mod server;
 mod skipping;
 pub mod waypoints;
+mod window;
 
 pub use skipping::REPLAY_BLOCKS_MAX;

@@ -4,19 +4,19 @@
 //! author, and then every other source once before any is asked again.
 //!
 //! A validator with a backlog keeps to its line's [`Throughput`]. Otherwise, on a slow line, every request would time
-//! out behind the others, and its copies would fill the line.
+//! out behind the others, and its copies would fill the line. Each peer has a [`Window`] of its own within that.
 
 use std::time::Duration;
 
 use switchyard_types::*;
 
+use super::window::{Departure, Window};
 use crate::Map;
 use crate::peers::Peers;
 use crate::tuning::{FETCH_SLACK, GUESS_SLACK, NEAR_PATIENCE_SHARE};
-use crate::wire::{FETCH_BYTES_MAX, STRETCH_PROPOSAL_BYTES};
+use crate::wire::STRETCH_PROPOSAL_BYTES;
 
-const ASKED_BYTES_PER_PEER_MAX: usize = 2 * FETCH_BYTES_MAX;
-/// Each item counts as at least this much, which bounds the number of requests too.
+/// Each item counts as at least this much, which bounds the number in one request.
 const ITEM_BYTES_MIN: usize = 1 << 10;
 /// A request that has failed goes to this many peers at once, since a third of them may never answer,
 const HEDGED_PEERS: usize = 3;
@@ -75,6 +75,7 @@ struct Asked {
     place: Option<QueuePlace>,
     /// How much the line had brought by then.
     arrived_before: usize,
+    departure: Departure,
     attempts: u32,
     tried: ValidatorSet,
 }
@@ -88,8 +89,7 @@ impl Asked {
 #[derive(Default)]
 pub struct Requester {
     asked: Map<Item, Asked>,
-    /// What each peer has yet to answer.
-    asked_bytes: Map<ValidatorId, usize>,
+    windows: Map<ValidatorId, Window>,
     /// Counts batches alone.
     line: Throughput,
     pub has_backlog: bool,
@@ -109,16 +109,22 @@ impl Requester {
     /// Forgets the requests for what is no longer missing.
     pub fn retain(&mut self, now: Time, is_missing: impl Fn(Item) -> bool) {
         let (mut arrived_bytes, mut awaited_bytes) = (0, 0);
-        for (item, _) in self.asked.extract_if(|item, _| !is_missing(*item)) {
+        for (item, asked) in self.asked.extract_if(|item, _| !is_missing(*item)) {
+            self.windows.entry(asked.peer).or_default().take_answer(now, asked.departure, item.batch_bytes());
             arrived_bytes += item.batch_bytes();
         }
         if arrived_bytes > 0 {
             self.line.record(now, arrived_bytes);
         }
-        self.asked_bytes.clear();
-        for (item, asked) in self.asked.iter().filter(|(_, asked)| asked.is_awaited(now, &self.line)) {
-            *self.asked_bytes.entry(asked.peer).or_default() += item.bytes();
-            awaited_bytes += item.batch_bytes();
+        self.windows.values_mut().for_each(Window::clear_awaited);
+        for (item, asked) in &self.asked {
+            let window = self.windows.entry(asked.peer).or_default();
+            if asked.is_awaited(now, &self.line) {
+                window.add_awaited(item.bytes());
+                awaited_bytes += item.batch_bytes();
+            } else if item.batch_bytes() > 0 {
+                window.shrink();
+            }
         }
         self.line.set_awaited(awaited_bytes);
     }
@@ -175,17 +181,19 @@ impl Requester {
             _ => patience(peers) * (1 + asked.attempts.min(12) / 4),
         };
         let place = self.line.enqueue(now, batch_bytes);
+        let window = self.windows.entry(peer).or_default();
+        items.iter().for_each(|item| window.add_awaited(item.bytes()));
         asked = Asked {
             peer,
             is_owed,
             until: now + wait,
             place: self.has_backlog.then_some(place),
             arrived_before: self.line.arrived_bytes(),
+            departure: window.depart(now, peers.distance(peer)),
             attempts: asked.attempts + 1,
             tried: asked.tried,
         };
         self.asked.extend(items.iter().map(|&item| (item, asked)));
-        *self.asked_bytes.entry(peer).or_default() += bytes;
         chosen
     }
 
@@ -199,7 +207,7 @@ impl Requester {
         width: usize,
     ) -> (bool, Vec<ValidatorId>) {
         let has_room =
-            |peer| self.asked_bytes.get(&peer).is_none_or(|bytes| *bytes < ASKED_BYTES_PER_PEER_MAX);
+            |peer| self.windows.get(&peer).is_none_or(|window| window.has_room(self.has_backlog));
         // Liars may be the only holders that are known, so now and then the rest have a turn.
         let anybody = holders.is_empty() || asked.attempts % ANYBODY_EVERY == ANYBODY_EVERY - 1;
         let is_source = |peer| (anybody || holders.contains(peer)) && has_room(peer);

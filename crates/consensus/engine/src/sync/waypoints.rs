@@ -2,6 +2,7 @@
 //!
 //! A stretch comes with one certificate, and every receipt of its blocks would carry all the headers up to that. So the
 //! commit waits while a peer is asked for those in between. Whatever the peers do, it goes on after a few tries.
+//! If none of those is even answered, no further commit waits until some peer answers again.
 
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub struct Waypoints {
     tried: ValidatorSet,
     /// Those whose last answer fell short, or was late. They are asked last.
     poor: ValidatorSet,
+    /// The last tries had no answer, and nor has any since.
+    is_unheard: bool,
 }
 
 struct Asked {
@@ -44,7 +47,7 @@ struct Asked {
 
 impl Waypoints {
     pub fn start_epoch(&mut self) {
-        *self = Self { poor: self.poor, ..Self::default() };
+        *self = Self { poor: self.poor, is_unheard: self.is_unheard, ..Self::default() };
     }
 
     pub fn note_stretch(&mut self, sender: ValidatorId, end: Sequence) {
@@ -53,13 +56,19 @@ impl Waypoints {
 
     /// False if `peer` owes no answer.
     pub fn take_answer(&mut self, peer: ValidatorId) -> bool {
-        self.asked
-            .iter_mut()
-            .any(|asked| asked.peer == peer && !std::mem::replace(&mut asked.has_answered, true))
+        let is_owed = (self.asked.iter_mut())
+            .any(|asked| asked.peer == peer && !std::mem::replace(&mut asked.has_answered, true));
+        self.is_unheard &= !is_owed;
+        is_owed
     }
 
     /// The sequence after which commits must wait, if any.
-    pub fn unsettled(&mut self, chain: &Chain) -> Option<Sequence> {
+    pub fn awaited_after(&mut self, chain: &Chain) -> Option<Sequence> {
+        self.unsettled(chain).filter(|_| !self.is_unheard)
+    }
+
+    /// Where the next commit begins that waypoints would shorten.
+    fn unsettled(&mut self, chain: &Chain) -> Option<Sequence> {
         let (end, _) = self.fetched?;
         self.settled = self.settled.max(chain.position().sequence);
         while self.settled < end {
@@ -80,9 +89,8 @@ impl Waypoints {
             && let Some((end, sender)) = self.fetched
         {
             self.judge_answers(now, after);
-            if self.asked.iter().any(|asked| now < asked.until)
-                || chain.room_for_waypoints() < most && after > chain.position().sequence
-            {
+            // Only waypoints up to `after` count against the room, and their commits wait for nothing here.
+            if self.asked.iter().any(|asked| now < asked.until) || chain.room_for_waypoints_after(after) < most {
                 return;
             }
             let spent: ValidatorSet =
@@ -101,6 +109,7 @@ impl Waypoints {
                 }
                 _ if self.asked.iter().any(may_yet_help) => return,
                 _ => {
+                    self.is_unheard |= self.tried.is_empty() && !self.asked.is_empty();
                     self.settled = chain.next_certified_after(after).unwrap_or(end);
                     (self.tried, self.asked) = Default::default();
                 }

@@ -8,6 +8,7 @@ mod banking;
 mod busy_machines;
 mod carried_junk;
 mod catch_up;
+mod catch_up_under_load;
 mod censorship;
 mod claims;
 mod clocks;
