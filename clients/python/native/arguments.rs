@@ -43,8 +43,8 @@ pub fn time(value: &Object) -> PyResult<Timestamp> {
     whole(value, "a time in whole microseconds since 1970").map(Timestamp)
 }
 
-pub fn fence(value: &Object) -> PyResult<u64> {
-    whole(value, "the number of a fence")
+pub fn fence(value: &Object) -> PyResult<switchyard_client::Fence> {
+    whole::<u128>(value, "a fence")?.try_into().map_err(|_| unfit(value, "a fence"))
 }
 
 pub fn flag(value: &Object) -> PyResult<bool> {

@@ -279,7 +279,9 @@ impl Engine {
     /// be included afterwards.
     fn raise_fence(&self, key: &PyKey, account: &Object) -> PyResult<Call> {
         let (key, account) = (key.key.clone(), arguments::account(account)?);
-        self.call(move |session| async move { Ok(plain(session.client.raise_fence(&key, account).await?.0)) })
+        self.call(move |session| async move {
+            Ok(plain(u128::from(session.client.raise_fence(&key, account).await?.0)))
+        })
     }
 
     /// Finds an earlier submission. Under a name, it is the one that holds this `line` of the payer's, counted from 0.

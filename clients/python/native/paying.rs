@@ -19,11 +19,11 @@ use crate::submission::{self, PySubmission};
 use crate::values::{self, class};
 
 pub fn job(lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Job> {
-    let Terms { after, not_after, fence, .. } = submission::terms(terms)?;
+    let Terms { generation: since, after, not_after, fence } = submission::terms(terms)?;
     let job = Job::of(text(name)?, action(lines)?);
     let job = not_after.into_iter().fold(job, Job::not_after);
     let job = after.into_iter().fold(job, Job::after);
-    Ok(fence.into_iter().fold(job, Job::fence))
+    Ok(fence.map(|number| switchyard_client::Fence { since, number }).into_iter().fold(job, Job::fence))
 }
 
 /// Takes one key, or several.

@@ -100,7 +100,7 @@ impl PySubmission {
     }
 }
 
-/// They lack the generation.
+/// Their generation is that of the fence, if any.
 pub fn terms(value: Option<&Object>) -> PyResult<Terms> {
     let none = Terms { generation: None, after: None, not_after: None, fence: None };
     let Some(value) = value else { return Ok(none) };
@@ -111,12 +111,12 @@ pub fn terms(value: Option<&Object>) -> PyResult<Terms> {
         };
         Ok(After { scope, id: SubmissionId(uuid(field!(after.id))?) })
     };
-    Ok(Terms {
+    let terms = Terms {
         after: optional(field!(value.after), after)?,
         not_after: optional(field!(value.not_after_us), time)?,
-        fence: optional(field!(value.fence), fence)?,
         ..none
-    })
+    };
+    Ok(optional(field!(value.fence), fence)?.map_or(terms, |fence| fence.impose(terms)))
 }
 
 fn name(value: &Object) -> PyResult<Name> {

@@ -13,18 +13,6 @@ use crate::{Client, Confirmation, Error, Keys, Options, now};
 /// The longest that the first [`Client::sign`] waits for a network that does not answer.
 const LEARNING_WAIT_MAX: Duration = Duration::from_secs(2);
 const LEARNING_PAUSE: Duration = Duration::from_millis(50);
-/// A raise draws one of so many numbers.
-const FENCE_CHOICES: u64 = 1 << 16;
-/// The ranks of the first twelve recoveries leave different remainders by it, and none leaves 0. It is small, so that a raise
-/// gets little more than a second ahead of the time in microseconds, which is far less than a recovery takes.
-const FENCE_RANKS: u64 = 19;
-
-/// The number above `floor` for this `choice`, with the remainder of `rank`.
-fn fence_after(floor: u64, rank: u64, choice: u64) -> u64 {
-    (floor / FENCE_RANKS + 1 + choice % FENCE_CHOICES)
-        .saturating_mul(FENCE_RANKS)
-        .saturating_add(rank % FENCE_RANKS)
-}
 
 impl Client {
     /// The time for a new id: this machine's, or that of the newest block which this client has proved if that is later.
@@ -75,7 +63,7 @@ impl Client {
         action: Action,
     ) -> Result<Submission, Error> {
         self.block_on_generation();
-        let terms = Terms { generation: Some(self.generation().mark()), ..terms };
+        let terms = self.terms_in(self.generation(), terms);
         let content = Content { id, terms, name, action };
         content.check_limits()?;
         keys.sign_content(self.network_id(), content).inspect(|signed| self.declare_unsent(signed.content.id))
@@ -177,7 +165,7 @@ impl Client {
             if self.generation() != generation {
                 continue;
             }
-            let terms = Terms { generation: Some(generation.mark()), ..terms };
+            let terms = self.terms_in(generation, terms);
             if let Some((expiry, Submission { content: newest, .. })) = expiry.zip(signings.last())
                 && !(self.has_time(&terms) && (newest.terms != terms || self.is_stale(newest)))
             {
@@ -199,47 +187,6 @@ impl Client {
     /// Whether the deadline, if there is one, lies ahead.
     pub(crate) fn has_time(&self, terms: &Terms) -> bool {
         terms.not_after.is_none_or(|deadline| self.id_time() <= deadline)
-    }
-
-    /// Raises the fence of the key that owns `account`, and returns the new number with the order's receipt. No later block
-    /// includes a submission of that key which has signed another number. Two callers never get the same one.
-    ///
-    /// A loss can undo a raise, so counting would give its number out again. Each recovery therefore has numbers of its own.
-    /// They also follow the time and are random, in case two recoveries know nothing of each other.
-    pub async fn raise_fence(
-        &self,
-        keys: &dyn Keys,
-        account: AccountId,
-    ) -> Result<(u64, Confirmation), Error> {
-        let mut fence = self.account(account, None).await?.1.fence;
-        loop {
-            let rank = self.recovery_rank();
-            let number = fence_after(fence.max(self.id_time().0), rank, rand::random());
-            let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
-            // The order signs the old number, so it is itself fenced off if another caller is first.
-            let terms = Terms { fence: Some(fence), ..self.terms() };
-            match self.pay_unnamed(keys, terms, &order, &[], |_| Ok(())).await {
-                Ok(receipt) if receipt.outcomes()[0].is_success() && self.recovery_rank() != rank => {
-                    fence = number
-                }
-                Ok(receipt) if receipt.outcomes()[0].is_success() => return Ok((number, receipt)),
-                Ok(receipt) => return Err(Error::Rejected { outcome: receipt.outcomes()[0] }),
-                Err(error) if error.is_refusal(Cause::Expired) => {
-                    let raised = self.account(account, None).await?.1.fence;
-                    fence = Some(raised).filter(|raised| *raised > fence).ok_or(error)?;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    /// It is higher than that of any chain which the newest recovery has given up.
-    fn recovery_rank(&self) -> u64 {
-        let epochs = self.epochs();
-        let newest = epochs.handoffs().recoveries().next_back();
-        newest
-            .and_then(|its| its.certificate.statement.slot.round.attempt())
-            .map_or(0, |attempt| u64::from(attempt) + 1)
     }
 
     fn has_heard_generation(&self) -> bool {
@@ -297,43 +244,5 @@ impl Client {
         if !self.has_heard_generation() {
             self.shared.asked_generation.call_once(|| std::thread::scope(|scope| drop(scope.spawn(ask))));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::HashSet;
-
-    use super::*;
-
-    #[test]
-    fn no_fence_comes_back_after_a_recovery_even_if_the_time_stands_still() {
-        let mut seen = numbers(0);
-        assert!((0..12).flat_map(|earlier| numbers(1 + (earlier << 12))).all(|number| seen.insert(number)));
-        assert!(numbers(0).iter().all(|number| *number > 1 << 50));
-    }
-
-    #[test]
-    fn two_recoveries_of_one_rank_give_the_same_fence_once_in_65536_times() {
-        assert_eq!(numbers(1).len(), 65_536);
-    }
-
-    /// A known issue: two recoveries that know nothing of each other can have the same rank.
-    #[test]
-    #[should_panic = "a number can come back"]
-    fn unrelated_recoveries_share_no_fence() {
-        assert!(numbers(1).is_disjoint(&numbers(1)), "a number can come back");
-    }
-
-    /// A known issue: release 0.7.0 takes any of the 65,536 numbers above the time or the fence, whichever is higher.
-    #[test]
-    #[should_panic = "a number can come back"]
-    fn no_fence_of_release_0_7_0_comes_back_after_a_recovery() {
-        let old = HashSet::from_iter((1..=1 << 16).map(|step| (1 << 50) + step));
-        assert!(numbers(1).is_disjoint(&old), "a number can come back");
-    }
-
-    fn numbers(rank: u64) -> HashSet<u64> {
-        (0..FENCE_CHOICES).map(|choice| fence_after(1 << 50, rank, choice)).collect()
     }
 }

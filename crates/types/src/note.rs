@@ -19,6 +19,10 @@ pub enum Note<'a> {
     Issue { stem: &'a str, slot: u32 },
     /// A motion has named this issuer. The cut's scope is the one before it, or [`Note::SCOPE`] if there was none.
     Appointment { issuer: AccountId },
+    /// From version 5 on: the account's key has been replaced in this generation. The cut's id is the start of the first.
+    FirstKey { generation: GenerationMark, account: AccountId },
+    /// From version 5 on: the account has been given this further key.
+    LaterKey { generation: GenerationMark, account: AccountId, key: PublicKey },
 }
 
 impl Note<'_> {

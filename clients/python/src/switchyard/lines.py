@@ -202,7 +202,7 @@ class Terms:
     after: After | None = None
     """No block includes it before that submission, which must be less than a minute old."""
     fence: int | None = None
-    """No block includes it unless its key's fence is this number."""
+    """From `raise_fence`. No block includes it after a later raise, or after an accepted loss."""
 
 
 @dataclass(frozen=True)

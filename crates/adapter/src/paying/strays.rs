@@ -1,5 +1,5 @@
 //! Submissions whose tenure has ended before they did. The next tenure's fences usually shut them out. But a key that has lost
-//! its accounts gets no new fence, and its submissions settle if an account gets it back within their minute.
+//! its accounts gets no new fence, and before version 5 its submissions settle if an account gets it back within their minute.
 //!
 //! So nothing is paid, refused or denied under the idempotency keys of such a stray until it has ended. An account can use an id
 //! only once, so the adapter ends it by giving its id to an order that changes nothing. Without the account's new key, it waits.
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use switchyard_client::Proofs;
 use switchyard_types::*;
 use tokio::time::sleep;
 
@@ -112,6 +113,12 @@ impl Adapter {
             return self.reach(tenure.generation, closed.height).await;
         }
         let account = first.actor();
+        if client.epochs().current().config.version >= FormatVersion::V5 {
+            let (height, latest) = client.latest_account(account, Proofs::Checked).await?;
+            if latest.key != stray.key {
+                return self.reach(tenure.generation, height).await;
+            }
+        }
         self.accounts.forget_key(account);
         let (key, _) = self.key_for(&Caller::of_all_accounts(), account).await?;
         let Some(terms) = tenure.terms(key) else { return self.is_fenced(tenure, key, account).await };

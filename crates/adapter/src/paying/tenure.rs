@@ -269,7 +269,7 @@ impl Adapter {
         let raise = |number| async move {
             let key = self.keys.get(number);
             let account = *key.account.lock();
-            self.client.raise_fence(&*key.signer, account).await.map(|(fence, _)| fence)
+            self.client.raise_fence(&*key.signer, account).await.map(|(fence, _)| fence.number)
         };
         let (height, standing) = self.read_fences().await?;
         if contest.has_had_tenure && !self.reach(generation, height).await? {

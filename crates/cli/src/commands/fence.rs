@@ -1,7 +1,7 @@
 //! The command `fence`.
 //!
-//! A raise can skip numbers, so use the one that it returns. An accepted loss can undo a raise, and a payment with that
-//! number is then `unauthorised`. The command reports that as `unknown`. Raise the fence again, as at a start.
+//! A raise can skip numbers, so use the fence that it returns. After an accepted loss a fence has too many digits for most
+//! readers of JSON, and so is given as a string.
 
 use switchyard_types::*;
 
@@ -36,6 +36,7 @@ pub async fn run(Args { step: Step::Raise { account, signer } }: Args) -> Result
     require_owner(&client, account, &key).await?;
     let (fence, receipt) = client.raise_fence(&key, account).await?;
     let mut summary = Summary::of(receipt);
-    summary.json["fence"] = fence.into();
+    summary.json["fence"] = fence.since.map_or(fence.number.into(), |_| fence.to_string().into());
+    summary.text += &format!("\nPay with --fence {fence}");
     Ok(summary.saved(&client, destination))
 }

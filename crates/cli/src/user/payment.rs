@@ -67,7 +67,7 @@ pub struct PaymentOptions {
     checked_unpaid: bool,
     /// The number from `fence raise`. No block can include the payment once its key has another
     #[arg(long, value_name = "N")]
-    fence: Option<u64>,
+    fence: Option<switchyard_client::Fence>,
     #[command(flatten)]
     pub signer: SignerOptions,
 }

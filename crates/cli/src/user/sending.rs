@@ -24,7 +24,7 @@ pub struct Manner {
     pub is_retry: bool,
     /// See [`Job::checked_unpaid`].
     pub is_checked_unpaid: bool,
-    pub fence: Option<u64>,
+    pub fence: Option<switchyard_client::Fence>,
 }
 
 impl Manner {
@@ -68,7 +68,8 @@ pub async fn send_as(
     }
     let not_after = manner.not_after(client, began).await?;
     let Some(label) = label else {
-        let (terms, mut id) = (Terms { not_after, fence: manner.fence, ..client.terms() }, None);
+        let terms = Terms { not_after, ..client.terms() };
+        let (terms, mut id) = (manner.fence.map_or(terms, |fence| fence.impose(terms)), None);
         let note_id = |signing: &Submission| {
             id = Some(signing.content.id);
             Ok(())

@@ -60,8 +60,9 @@ fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_l
         doomed.run(&format!("hold accept {}", placed["hold"].as_str().unwrap())).done();
         assert_eq!(doomed.run("balance 3").done()["balance"], 1100);
     };
-    let raise = |doomed: &Doomed| doomed.run("fence raise 4").done()["fence"].as_u64().unwrap();
-    let pay = |fence| format!("transfer --from 4 --to 5 --amount 100 --name run-{fence} --fence {fence}");
+    let raise = |doomed: &Doomed| doomed.run("fence raise 4").done()["fence"].to_string().replace('"', "");
+    let pay =
+        |fence: &str| format!("transfer --from 4 --to 5 --amount 100 --name run-{fence} --fence {fence}");
     let other = |options| doomed.run(&format!("hold place --from 2 --to 6 --name other {options}"));
     other("--amount 7 --expires-in 3").done();
     doomed.run(&format!("{place} 3")).done();
@@ -77,9 +78,14 @@ fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_l
 
     doomed.recover(&ALL);
     ["", "--retry"].iter().for_each(|options| accept(&doomed, options));
-    doomed.run(&pay(old)).fails(4, "fence");
-    doomed.run(&pay(raise(&doomed))).done();
-    doomed.run(&pay(old)).fails(1, "expired");
+    doomed.run(&pay(&old)).fails(1, "expired");
+    doomed.run(&pay("0")).fails(1, "expired");
+    doomed.run(&pay(&raise(&doomed))).done();
+    doomed.run(&pay(&old)).fails(1, "expired");
+    // As if the undone raise had drawn the same number.
+    let same = doomed.run("balance 4").done()["fence"].to_string();
+    doomed.run(&pay(&same)).fails(1, "expired");
+    doomed.run(&format!("transfer --from 4 --to 5 --amount 100 --fence {same}")).fails(1, "expired");
     assert_eq!(doomed.run("balance 5").done()["balance"], 1100);
 }
 

@@ -191,7 +191,7 @@ impl Lane {
                 let name = old_lines.into_iter().fold(name, name_of_rest);
                 // The offsets order the later cuts, when the ledger may have forgotten the id that the first one names.
                 let after = job.terms.after.filter(|_| done == old_lines.unwrap_or(0) && nth == 0);
-                let terms = Terms { generation: Some(generation.mark()), after, ..job.terms };
+                let terms = client.terms_in(generation, Terms { after, ..job.terms });
                 cuts.push(client.sign_with(terms, keys, Some(name), action).await?);
                 if began.elapsed() > SIGNING_MAX {
                     break;

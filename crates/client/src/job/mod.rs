@@ -41,7 +41,7 @@ pub use self::results::{LineResult, Payment, Results, Verdict};
 use self::retry::Basis;
 pub use self::retry::RefusedLine;
 pub use self::run::Run;
-use crate::Error;
+use crate::{Error, Fence};
 
 /// The key, the signature, the id, every term and the longest name take no more than this.
 const ENVELOPE_BYTES_MAX: usize = 288;
@@ -52,7 +52,7 @@ pub struct Job {
     label: String,
     digest: [u8; 16],
     list: Arc<List>,
-    /// Each run fills in the generation.
+    /// Each run fills in the generation. Until then it is that of the fence.
     terms: Terms,
     basis: Option<Arc<Basis>>,
     /// See [`Self::only_if_begun`].
@@ -125,10 +125,11 @@ impl Job {
         Self { terms: Terms { after: Some(earlier), ..self.terms }, ..self }
     }
 
-    /// None of its lines is included unless its key's [fence](crate::Client::raise_fence) is `number`.
+    /// None of its lines is included once its key's fence has been [raised](crate::Client::raise_fence) again, or the
+    /// network has accepted a loss.
     #[must_use]
-    pub fn fence(self, number: u64) -> Self {
-        Self { terms: Terms { fence: Some(number), ..self.terms }, ..self }
+    pub fn fence(self, fence: impl Into<Fence>) -> Self {
+        Self { terms: fence.into().impose(self.terms), ..self }
     }
 
     pub fn label(&self) -> &str {

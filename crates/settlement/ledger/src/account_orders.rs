@@ -3,6 +3,7 @@
 use switchyard_types::*;
 
 use crate::lines::{Verdict, require};
+use crate::register::Stamp;
 use crate::state::State;
 
 impl State {
@@ -14,7 +15,7 @@ impl State {
     ) -> Verdict {
         require(self.has_room_for_accounts(member, count, now), Outcome::LedgerFull)?;
         require(self.has_room_for_key(member, &key), Outcome::LedgerFull)?;
-        require(!key.is_weak(), Outcome::WeakKey)?;
+        require(!key.is_weak() && !self.is_spent(&key), Outcome::WeakKey)?;
         require(usize::from(currency.0) < self.currencies.len(), Outcome::UnknownCurrency)?;
         self.added.shares.count_accounts(member, count, now);
         Ok(Outcome::Opened(self.accounts.open(Account { currency, ..Account::new(member, key, 0) }, count)))
@@ -32,12 +33,23 @@ impl State {
     }
 
     /// A key that takes the place of another needs no room, so members can rotate their keys without end.
-    pub fn rekey_account(&mut self, member: ValidatorId, id: AccountId, key: PublicKey) -> Verdict {
+    pub fn rekey_account(
+        &mut self,
+        member: ValidatorId,
+        id: AccountId,
+        key: PublicKey,
+        place: (Stamp, u32),
+    ) -> Verdict {
         require(!key.is_weak(), Outcome::WeakKey)?;
         let holder = self.held_at(member, id)?;
+        require(!self.is_spent(&key) && !self.is_barred(id, key), Outcome::WeakKey)?;
         let is_last = self.accounts.keys.sponsor_if_last(self.accounts.reserve(holder).key).is_some();
         require(is_last || self.has_room_for_key(member, &key), Outcome::LedgerFull)?;
+        let old = self.accounts.get(id).expect("it has a holder");
         self.give_key(id, holder, key);
+        if self.follows(FormatVersion::V5) && old.key != key {
+            self.record_key_change(id, [old.key, key], place);
+        }
         Ok(Outcome::Settled)
     }
 

@@ -55,6 +55,7 @@ impl State {
         }
         let member = self.authorise(&candidate.submission, &self.governance, |id| self.accounts.get(id))?;
         check_fence(content, |id| self.accounts.get(id))?;
+        self.check_key_changes(&candidate.submission, &self.ids.extent())?;
         if let Some(fate) = clash {
             return Err(fate);
         }

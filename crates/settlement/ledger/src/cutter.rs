@@ -218,7 +218,9 @@ impl<'a> Cutter<'a> {
             MemberOrder::FreezeAccount { account, frozen } => {
                 state.freeze_account(member, account, frozen)?
             }
-            MemberOrder::RekeyAccount { account, key } => state.rekey_account(member, account, key)?,
+            MemberOrder::RekeyAccount { account, key } => {
+                state.rekey_account(member, account, key, (stamp, self.block.entries.transfers() as u32))?
+            }
             MemberOrder::RekeyValidator { key, .. } => state.governance_mut().rekey(member, key, stamp.time),
             MemberOrder::RekeyValidatorAlone { key, .. } => {
                 state.governance_mut().rekey_alone(member, key, stamp.time)

@@ -23,7 +23,10 @@ impl Ledger {
             false => self.holder(id),
         };
         let authority = self.state.authorise(submission, &certified.outline.governance, holder);
-        authority.err().or_else(|| check_fence(content, holder).err())
+        authority
+            .and_then(|_| check_fence(content, holder))
+            .and_then(|()| self.state.check_key_changes(submission, &certified.outline.ids))
+            .err()
     }
 
     /// The [`Self::junk_fate`] of each.

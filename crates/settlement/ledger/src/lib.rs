@@ -19,6 +19,7 @@ mod import;
 mod index;
 mod inherit;
 mod junk;
+mod key_changes;
 mod keys;
 mod ledger;
 mod lines;

@@ -11,6 +11,7 @@ use crate::register::Key;
 const ID: HashDomain = HashDomain::new("switchyard 1 id memo");
 const TURN: HashDomain = HashDomain::new("switchyard 1 turn memo");
 const TRY: HashDomain = HashDomain::new("switchyard 4 try memo");
+const KEY_CHANGE: HashDomain = HashDomain::new("switchyard 5 key change");
 
 /// The key, and 6 bytes for the contents.
 pub const ID_MEMO_BYTES: usize = 20;
@@ -48,4 +49,14 @@ pub fn turn_key(scope: Scope, is_order: bool, second: u64) -> Key {
 /// That of an actor's refused tries on the hold or deal `record`, whose ids are of this `second`.
 pub fn try_key(actor: AccountId, record: Digest, second: u64) -> Key {
     prefix(TRY.hash_value(&(actor, record, second)))
+}
+
+#[derive(Clone, Copy, borsh::BorshSerialize)]
+pub enum KeyChange {
+    Lost,
+    Regained,
+}
+
+pub fn key_change_key(change: KeyChange, account: AccountId, key: &PublicKey) -> Key {
+    prefix(KEY_CHANGE.hash_value(&(change, account, key)))
 }

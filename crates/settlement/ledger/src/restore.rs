@@ -11,6 +11,7 @@ use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::Words;
+use crate::key_changes::KeyChangeBounds;
 use crate::members::Members;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage, Quota};
@@ -158,6 +159,7 @@ impl Restorer {
             quota: Quota::new(outline.added.quota.clone(), pages.collect()),
             governance: outline.governance,
             added: outline.added,
+            key_change_bounds: KeyChangeBounds::new(self.tip.header.time),
         };
         Ok(Ledger::at(state, self.tip.header, self.tip.anchor.id))
     }

@@ -12,6 +12,7 @@ use crate::currencies::opening_currencies;
 use crate::governance::Governance;
 use crate::holds::Holds;
 use crate::import::Import;
+use crate::key_changes::KeyChangeBounds;
 use crate::members::Members;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, BookEnd, NamePage, OrderQuota, Quota, QuotaOutline};
@@ -103,6 +104,7 @@ pub struct State {
     pub quota: Quota,
     pub governance: Arc<Governance>,
     pub added: Additions,
+    pub key_change_bounds: KeyChangeBounds,
 }
 
 impl State {
@@ -116,6 +118,7 @@ impl State {
             quota: Quota::new(QuotaOutline::default(), Vec::new()),
             governance: Arc::new(Governance::new(genesis)),
             added: Additions::default(),
+            key_change_bounds: KeyChangeBounds::new(Timestamp(0)),
             charter,
         }
     }

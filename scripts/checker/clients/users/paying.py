@@ -133,7 +133,8 @@ class Paying(Tries):
                     else (await self.python(call, "raise_fence", self.key(a), a))[0]
                 )
                 if fence:
-                    call.claim("fence", "S10", key=self.genesis.key(a)[0], number=fence)
+                    fence = int(fence)
+                    call.claim("fence", "S10", key=self.genesis.key(a)[0], number=fence % 2**64)
             if fence:
                 await self.pay(
                     self.ref(), [self.line(a) for _ in range(self.rng.choice((1, 3)))], fence=fence

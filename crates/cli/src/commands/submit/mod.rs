@@ -64,7 +64,7 @@ pub struct Args {
     expires_in: Option<Duration>,
     /// The number from `fence raise`. No block can include a line once its payer's key has another
     #[arg(long, value_name = "N")]
-    fence: Option<u64>,
+    fence: Option<switchyard_client::Fence>,
     #[command(flatten)]
     checks: Checks,
     #[command(flatten)]

@@ -61,7 +61,7 @@ impl Payer {
             },
         };
         folder.with_client(async |client, keys| {
-            let fence = Some(client.raise_fence(&*keys, AccountId(0)).await.unwrap().0);
+            let fence = Some(client.raise_fence(&*keys, AccountId(0)).await.unwrap().0.number);
             let (terms, action) = (Terms { fence, ..client.terms() }, Action::Lines(vec![line]));
             client.pay_unnamed(&*keys, terms, &action, &[], |_| Ok(())).await.unwrap();
         });

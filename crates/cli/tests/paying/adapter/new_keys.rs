@@ -126,7 +126,7 @@ fn a_payment_at_an_adapter_without_a_fence_stops_no_standby() {
     start("newest", 0).pay("third", &order(8, 1, "0.01")).json(200);
 }
 
-/// A payment is signed with the account's old key, and its bytes arrive once that is back. Meanwhile the account has a `new` key,
+/// A payment is signed with the account's old key, and its bytes arrive once the operator has ordered that back. Meanwhile the account has a `new` key,
 /// and the adapter that comes `next` is asked about it. Gives the status of that answer, and what has been paid.
 fn ask_between_two_rekeys(new: &str, next: &str, ask: fn(&Adapter) -> u16) -> (u16, u64) {
     let mut net = start_net();
@@ -176,7 +176,8 @@ fn ask_between_two_rekeys(new: &str, next: &str, ask: fn(&Adapter) -> u16) -> (u
     let status =
         eventually(|| (0..2).map(|_| ask(&adapter)).min().filter(|status| *status < 500 || new == "foreign"));
     signal(&adapter.process, Signal::STOP);
-    rekey(&net.folder, &old);
+    let back = net.folder.run(&format!("account rekey 8 --member 0 --public-key {old}"));
+    assert_eq!((back.exit, &back.json["status"]), (1, &"weak_key".into()), "{back:?}");
     let patience = std::time::Duration::from_secs(3);
     net.folder.with_client(async |client, _| drop(client.with_timeout(patience).submit(&signed, None).await));
     (status, balance(&net.folder, 1) - OPENING)
@@ -205,25 +206,16 @@ fn a_key_that_comes_back_pays_no_request_that_was_refused() {
     assert!(status >= 500 || paid == 0, "it has got {status}");
 }
 
-/// A known issue: a standby knows nothing of the first signing, and no account lets it raise the old key's fence.
+/// A standby knows nothing of the first signing, and no account lets it raise the old key's fence.
 #[test]
-#[should_panic(expected = "the request has paid twice")]
 fn a_key_that_comes_back_pays_no_request_that_a_standby_has_paid() {
-    // The first signing lasts for a minute, which a crowded machine can use up.
-    assert!(
-        (0..3).all(|_| repeat_between_two_rekeys("listed", "standby").1 == 1),
-        "the request has paid twice"
-    );
+    assert_eq!(repeat_between_two_rekeys("listed", "standby"), (200, 1));
 }
 
-/// A known issue: the adapter then knows no more than a standby.
+/// The adapter then knows no more than a standby.
 #[test]
-#[should_panic(expected = "the request has paid twice")]
 fn a_key_that_comes_back_pays_no_request_twice_after_a_lost_file_of_signings() {
-    assert!(
-        (0..3).all(|_| repeat_between_two_rekeys("listed", "first without signed.db").1 == 1),
-        "the request has paid twice"
-    );
+    assert_eq!(repeat_between_two_rekeys("listed", "first without signed.db"), (200, 1));
 }
 
 fn lock_databases(folder: &Folder) -> [rusqlite::Connection; 2] {

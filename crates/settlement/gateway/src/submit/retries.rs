@@ -150,7 +150,9 @@ impl Finder {
                 "it is in the format of an earlier version (upgrade the program that signs)"
             }
             Some(Fate::OtherGeneration) => "it was signed before a recovery or an upgrade",
-            Some(Fate::Fenced) => "the fence of its key has been raised",
+            Some(Fate::Fenced) => {
+                "the fence of its key has been raised, or its account has got that key back since"
+            }
             None if submission.content.lines().any(|line| line.detail.operation.record_id().is_some()) => {
                 "a later try of the same join or accept has been refused"
             }

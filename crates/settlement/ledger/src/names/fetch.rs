@@ -11,6 +11,7 @@ use super::keys::{name_key, note_key, rival_key};
 use super::reading::keys_near;
 use super::retries::first_try_keys;
 use super::{BookRecord, Shelf, Unreadable};
+use crate::key_changes::key_notes;
 use crate::prepare::{Window, windows};
 use crate::register::Key;
 
@@ -44,6 +45,7 @@ impl Shelved {
             if let Action::Import { step: ImportStep::Piece(piece), .. } = &content.action {
                 keys.extend(piece.names.iter().flat_map(|name| [name.key, rival_key(&name.key, name.job)]));
             }
+            keys.extend(key_notes(content).into_iter().flatten().map(note_key));
             if let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = &content.name {
                 let with_head = |((scope, _), offset)| (scope, name_key(scope, label, 0), offset);
                 let actors: Vec<_> =

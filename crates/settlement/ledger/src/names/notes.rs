@@ -8,7 +8,7 @@ use crate::register::Stamp;
 use crate::state::State;
 
 impl State {
-    pub(super) fn note(&self, note: Note) -> Option<IncludedCut> {
+    pub fn note(&self, note: Note) -> Option<IncludedCut> {
         match self.book.find(&note_key(note))? {
             BookRecord::Cut(record) => Some(record.cut),
             _ => None,
@@ -20,12 +20,23 @@ impl State {
         &mut self,
         note: Note,
         scope: Scope,
+        stamp: Stamp,
+        lines: impl IntoIterator<Item = (u32, Outcome)>,
+    ) {
+        self.take_note_with(note, (scope, SubmissionId([0; 16])), stamp, lines);
+    }
+
+    /// As [`Self::take_note`], with 16 bytes in place of an id.
+    pub fn take_note_with(
+        &mut self,
+        note: Note,
+        (scope, id): (Scope, SubmissionId),
         Stamp { height, time }: Stamp,
         lines: impl IntoIterator<Item = (u32, Outcome)>,
     ) {
         let results = LineResults::from_iter(lines);
         let Some((index, _)) = results.iter().next() else { return };
-        let (total, id) = (results.count(), SubmissionId([0; 16]));
+        let total = results.count();
         let cut = IncludedCut { height, time, id, scope, index, first: 0, results };
         self.book
             .push(note_key(note), &BookRecord::Cut(CutRecord { contents: [0; 8], job: [0; 8], total, cut }));

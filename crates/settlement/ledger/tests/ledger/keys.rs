@@ -8,11 +8,11 @@ use switchyard_types::*;
 
 use crate::chain::*;
 
-fn new_key(number: u8) -> PublicKey {
+pub fn new_key(number: u8) -> PublicKey {
     SecretKey::from_seed(&[number; 32]).public_key()
 }
 
-fn rekey(chain: &mut Chain, account: u32, key: PublicKey) -> Outcome {
+pub fn rekey(chain: &mut Chain, account: u32, key: PublicKey) -> Outcome {
     chain
         .obey(chain.account(account).member.0, MemberOrder::RekeyAccount { account: AccountId(account), key })
 }
@@ -59,8 +59,8 @@ fn junk_is_told_by_the_certified_keys_whatever_has_been_executed_since() {
 }
 
 #[test]
-fn a_fence_outlives_the_last_account_of_its_key() {
-    let mut chain = Chain::new(4);
+fn before_version_5_a_fence_outlives_the_last_account_of_its_key() {
+    let mut chain = Chain::of(Genesis { version: 4, ..genesis(4) });
     chain.account_order(1, AccountOrder::RaiseFence { number: 7 });
     rekey(&mut chain, 1, new_key(1));
     rekey(&mut chain, 2, key(1));

@@ -11,6 +11,7 @@ mod extremes;
 mod founding;
 mod hold_room;
 mod holds;
+mod key_changes;
 mod keys;
 mod members;
 mod membership;

@@ -16,7 +16,7 @@ fn in_both<T>(story: impl Fn(&mut Chain) -> T) -> [T; 2] {
 }
 
 /// Has all the names so far leave memory, if `is_due`.
-fn shelve(chain: &mut Chain, is_due: bool) {
+pub fn shelve(chain: &mut Chain, is_due: bool) {
     if is_due {
         use_many_names(chain);
         restart(chain);

@@ -55,6 +55,16 @@ fn try_in(content: &Content) -> Option<Try> {
 }
 
 #[derive(Clone)]
+struct KeyChange {
+    id: AccountId,
+    old: PublicKey,
+    new: PublicKey,
+    is_return: bool,
+    generation: Generation,
+    time: u64,
+}
+
+#[derive(Clone)]
 pub struct Model {
     pub bank: Bank,
     /// The open block while one is being made. Its hashes are zero.
@@ -80,6 +90,8 @@ pub struct Model {
     refused_tries: Vec<(Try, u64)>,
     /// Each name under which a supply has changed, and the issuer.
     issues: Vec<(String, AccountId)>,
+    /// Each change of an account's key since version 5, with its generation and its time.
+    key_changes: Vec<KeyChange>,
     /// What the proposal is to release.
     overdue: Vec<Release>,
     /// What is left of each ration, as the time that it took to earn, and when that was.
@@ -164,6 +176,7 @@ impl Model {
             turns: Vec::new(),
             refused_tries: Vec::new(),
             issues: Vec::new(),
+            key_changes: Vec::new(),
             overdue: Vec::new(),
             credit: HashMap::new(),
         }
@@ -361,6 +374,7 @@ impl Model {
         match clash {
             _ if fence.is_some_and(|signed| signed.is_lt()) => Err(Fate::Fenced),
             _ if fence.is_some_and(|signed| signed.is_gt()) => Err(Fate::Unauthorised),
+            _ if self.predates_its_key(submission) => Err(Fate::Fenced),
             Some(fate) => Err(fate),
             _ if content.lines().any(|line| self.was_issued_by_another(content, line)) => {
                 Err(Fate::Overtaken)
@@ -381,6 +395,37 @@ impl Model {
             }
             _ => Ok(member),
         }
+    }
+
+    fn predates_its_key(&self, Submission { key, content, .. }: &Submission) -> bool {
+        let (born, actors) = (content.id.time().0, content.action.actors());
+        let is_own =
+            |change: &&KeyChange| actors.iter().any(|(actor, _)| *actor == Scope::Account(change.id));
+        let own = Vec::from_iter(self.key_changes.iter().filter(is_own));
+        let was_lost =
+            |id| own.iter().any(|its| (its.id, its.old) == (id, *key) && born <= its.time + 5 * SECOND);
+        own.iter().any(|its| its.is_return && its.new == *key && (born < its.time || was_lost(its.id)))
+    }
+
+    fn is_spent(&self, key: PublicKey) -> bool {
+        self.epoch.version >= FormatVersion::V5
+            && self.bank.fence_of(key) > 0
+            && self.bank.accounts.iter().all(|account| account.key != key)
+    }
+
+    fn rekey(&mut self, member: ValidatorId, id: AccountId, key: PublicKey) -> Result<(), Outcome> {
+        let (before, generation, time) = (*self.held(member, id)?, self.generation, self.header.time.0);
+        let has_lost = |its: &KeyChange| (its.id, its.old, its.generation) == (id, key, generation);
+        let is_return = key != before.key && self.key_changes.iter().any(has_lost);
+        if self.is_spent(key) || is_return && self.bank.fence_of(key) > 0 {
+            return Err(Outcome::WeakKey);
+        }
+        *self.bank.account(id) = Account { key, fence: self.bank.fence_of(key), ..before };
+        if self.epoch.version >= FormatVersion::V5 && key != before.key {
+            self.key_changes.push(KeyChange { id, old: before.key, new: key, is_return, generation, time });
+            self.ids.order.extend(std::iter::repeat_n((time, None), 1 + usize::from(is_return)));
+        }
+        Ok(())
     }
 
     fn was_issued_by_another(&self, content: &Content, line: LineRef) -> bool {
@@ -546,6 +591,9 @@ impl Model {
             {
                 return Err(Outcome::WeakKey);
             }
+            OpenAccount { key } | OpenAccounts { key, .. } if self.is_spent(key) => {
+                return Err(Outcome::WeakKey);
+            }
             OpenAccounts { currency, .. } if usize::from(currency.0) >= self.bank.currencies.len() => {
                 return Err(Outcome::UnknownCurrency);
             }
@@ -558,10 +606,7 @@ impl Model {
             ChangeMembers(_) | PostContact(_) => unreachable!("the workload keeps its members"),
             SetCurrency(ref approved) => return Err(self.set_currency(member, approved)?),
             FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,
-            RekeyAccount { account, key } => {
-                let (fence, account) = (self.bank.fence_of(key), self.held(member, account)?);
-                (account.key, account.fence) = (key, fence);
-            }
+            RekeyAccount { account, key } => self.rekey(member, account, key)?,
             RekeyValidator { key, .. }
                 if self.epoch.validators.iter().chain(self.new_keys.values()).any(|k| *k == key) =>
             {

@@ -100,9 +100,9 @@ impl Teller {
         .await;
     }
 
-    pub async fn raise_fence(&self, account: AccountId) -> Option<u64> {
+    pub async fn raise_fence(&self, account: AccountId) -> Option<switchyard_client::Fence> {
         let raise = |pen: Arc<Pen>| async move { Ok(self.0.client.raise_fence(&*pen, account).await?.0) };
-        self.call(raise, |number| Told::FenceRaised(*number)).await
+        self.call(raise, |fence| Told::FenceRaised(fence.number)).await
     }
 
     pub async fn read_hold(&self, id: HoldId) {

@@ -1,0 +1,124 @@
+//! From version 5 on, a key that returns to an account revives nothing.
+//!
+//! The book notes which keys each account has had in the generation, since a recovery ends all earlier submissions anyway. A
+//! return leaves a memo among the ids, which outlives every submission that is dated before it. That cannot stop a service
+//! which has missed the change, and signs anew behind its old fence. So a key whose fence has been raised does not return at all.
+
+use switchyard_types::limits::ID_EARLY_MAX;
+use switchyard_types::*;
+
+use crate::memo::{ID_MEMO_BYTES, KeyChange, key_change_key};
+use crate::register::{Extent, KEY_BYTES, Key, Stamp};
+use crate::state::State;
+
+const BUCKETS: usize = 4096;
+
+/// No key has returned to an account after these times. They only spare look-ups, so no undo lowers them and no root covers them.
+pub struct KeyChangeBounds {
+    of_all: Timestamp,
+    /// By the remainder of the account's number.
+    buckets: Vec<Timestamp>,
+}
+
+impl KeyChangeBounds {
+    pub fn new(time: Timestamp) -> Self {
+        Self { of_all: time, buckets: vec![time; BUCKETS] }
+    }
+
+    fn raise(&mut self, account: AccountId, time: Timestamp) {
+        for bound in [&mut self.of_all, &mut self.buckets[account.0 as usize % BUCKETS]] {
+            *bound = time.max(*bound);
+        }
+    }
+}
+
+/// All that an order's execution looks up in the book, if it gives an account a key.
+pub fn key_notes(content: &Content) -> Option<[Note<'static>; 2]> {
+    let Action::Member { order: MemberOrder::RekeyAccount { account, key }, .. } = content.action else {
+        return None;
+    };
+    let generation = content.terms.generation?;
+    Some([Note::FirstKey { generation, account }, Note::LaterKey { generation, account, key }])
+}
+
+fn start_of(key: &PublicKey) -> SubmissionId {
+    SubmissionId(*key.0.first_chunk().expect("a key is longer"))
+}
+
+impl State {
+    /// Whether the key's fence has been raised, and no account has it any more. Nobody can then raise that fence again, so
+    /// nobody could shut out the service that holds it.
+    pub fn is_spent(&self, key: &PublicKey) -> bool {
+        let keys = &self.accounts.keys;
+        self.follows(FormatVersion::V5) && keys.find(key).is_some_and(|number| keys.get(number).accounts == 0)
+    }
+
+    /// Whether `key` would return to `account` with a raised fence.
+    pub fn is_barred(&self, account: AccountId, key: PublicKey) -> bool {
+        let keys = &self.accounts.keys;
+        self.has_had(account, key)
+            && self.accounts.get(account).is_some_and(|its| its.key != key)
+            && keys.find(&key).is_some_and(|number| keys.get(number).fence > 0)
+    }
+
+    fn has_had(&self, account: AccountId, key: PublicKey) -> bool {
+        let generation = self.generation().mark();
+        self.note(Note::FirstKey { generation, account }).is_some_and(|first| first.id == start_of(&key))
+            || self.note(Note::LaterKey { generation, account, key }).is_some()
+    }
+
+    /// The order stands at `index` in its block.
+    pub fn record_key_change(
+        &mut self,
+        account: AccountId,
+        [old, new]: [PublicKey; 2],
+        (stamp, index): (Stamp, u32),
+    ) {
+        let (generation, line) = (self.generation().mark(), [(index, Outcome::Settled)]);
+        let first = Note::FirstKey { generation, account };
+        if self.note(first).is_none() {
+            self.take_note_with(first, (Scope::Account(account), start_of(&old)), stamp, line);
+        }
+        self.push_key_memo(key_change_key(KeyChange::Lost, account, &old), stamp);
+        if self.has_had(account, new) {
+            self.push_key_memo(key_change_key(KeyChange::Regained, account, &new), stamp);
+            self.key_change_bounds.raise(account, stamp.time);
+        } else {
+            self.take_note(
+                Note::LaterKey { generation, account, key: new },
+                Scope::Account(account),
+                stamp,
+                line,
+            );
+        }
+    }
+
+    fn push_key_memo(&mut self, key: Key, stamp: Stamp) {
+        let mut memo = [0; ID_MEMO_BYTES];
+        memo[..KEY_BYTES].copy_from_slice(&key);
+        self.ids.push(memo, stamp);
+    }
+
+    /// For a submission that has authority and is within its window, where the ids have this `extent`. A clock that is a
+    /// little fast dates an id after a change of key that it precedes.
+    #[inline]
+    pub fn check_key_changes(&self, submission: &Submission, extent: &Extent) -> Result<(), Fate> {
+        let Submission { key, content, .. } = submission;
+        let (born, KeyChangeBounds { of_all, buckets }) = (content.id.time(), &self.key_change_bounds);
+        if born > *of_all + ID_EARLY_MAX {
+            return Ok(());
+        }
+        let time_of =
+            |change, account| Some(self.ids.find(&key_change_key(change, account, key), extent)?.1.time);
+        let is_outdated = |account: AccountId| {
+            born <= buckets[account.0 as usize % BUCKETS] + ID_EARLY_MAX
+                && time_of(KeyChange::Regained, account).is_some_and(|gained| {
+                    born < gained
+                        || time_of(KeyChange::Lost, account).is_some_and(|lost| born <= lost + ID_EARLY_MAX)
+                })
+        };
+        let orderer = if let Action::Account { account, .. } = content.action { Some(account) } else { None };
+        let mut actors = content.lines().map(LineRef::actor).chain(orderer);
+        if actors.any(is_outdated) { Err(Fate::Fenced) } else { Ok(()) }
+    }
+}
