@@ -106,7 +106,7 @@ async fn overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setba
     serde_json::from_str(&status(link, network).await?.engine_json).map_err(Setback::lie)
 }
 
-/// As `status`, for a caller that need not reach the validator itself. Release 0.7.0 does not testify to its status.
+/// As `status`, for a caller that need not reach the validator itself.
 async fn distant_status(link: Arc<Link>, network: NetworkId) -> Result<StatusReply, Setback> {
     match status(link.clone(), network).await {
         Err(failure @ Setback::Unreachable { .. }) => {

@@ -78,22 +78,6 @@ impl EpochChain {
         approvers.len() > self.current().committee().liars_max()
     }
 
-    /// Release 0.7.0 reads only each member's first approval. This puts just enough of those by the present keys first, so that
-    /// its checkers on this chain can follow, and the rest still serve those on earlier keys.
-    pub fn put_approvals_first(&self, Approved { motion, approvals }: &mut Approved<Decision>) {
-        let (members, generation) = (self.electorate(), Generation::first(self.network()));
-        let places = |member: ValidatorId| {
-            let mut own = (0..approvals.len()).filter(|place| approvals[*place].0 == member).peekable();
-            let (first, key) = (*own.peek()?, members.key_of(member)?);
-            Some((first, own.find(|place| motion.is_approved_by(generation, key, &approvals[*place].1))?))
-        };
-        let mut swaps = Vec::from_iter(self.current().committee().validators().filter_map(places));
-        swaps.sort_by_key(|(first, present)| first != present);
-        for (first, present) in swaps.into_iter().take(self.current().committee().liars_max() + 1) {
-            approvals.swap(first, present);
-        }
-    }
-
     /// Whether this checkpoint shows `theirs`, which has come to `height`, to be the work of retired keys. Only a recovery
     /// may part a chain from a checkpoint.
     pub fn discredits(&self, theirs: &Self, height: Height, decision: Option<&Approved<Decision>>) -> bool {

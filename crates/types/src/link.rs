@@ -9,7 +9,7 @@ use crate::limits::{BATCH_BYTES_MAX, VALIDATORS_PER_GROUP};
 use crate::{Committee, ValidatorId};
 
 /// The newest that this release speaks.
-pub const WIRE_VERSION: u16 = 8;
+pub const WIRE_VERSION: u16 = 9;
 
 /// The wire versions that one end of a link speaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,8 +19,8 @@ pub struct WireVersions {
 }
 
 impl WireVersions {
-    /// A release speaks its predecessor's too, unless that is from before version 7.
-    pub const SPOKEN: Self = Self { newest: WIRE_VERSION, oldest: 7 };
+    /// A release speaks its predecessor's too.
+    pub const SPOKEN: Self = Self { newest: WIRE_VERSION, oldest: 8 };
 
     /// The highest that both speak.
     pub fn agree(self, other: Self) -> Option<u16> {

@@ -111,8 +111,7 @@ class Closing(Access):
             lines = (self.home(v) / "log").read_text(errors="replace").splitlines()
             self.check(
                 "operations/monitoring",
-                # Release 0.7.0 ends its log with a plain line when it halts.
-                self.args.old_binary or all(line.startswith("{") for line in lines),
+                all(line.startswith("{") for line in lines),
                 f"the log of {v} is not all JSON",
             )
             for line in lines:

@@ -131,7 +131,14 @@ async fn version_after(client: &Client, header: &Header) -> Result<FormatVersion
 pub async fn require_open(client: &Client, motion: &Activation, newest: &Header) -> Result<(), Failure> {
     let active = version_after(client, newest).await?;
     motion.flaw(newest.motions, active, &newest.rollout()).map_or(Ok(()), |flaw| {
-        Err(Failure::refused(Outcome::Lapsed.name(), format!("{flaw}; the network runs version {active}")))
+        let advice = match motion.version > active.next() {
+            true => format!(". Activate version {} first", active.next()),
+            false => String::new(),
+        };
+        Err(Failure::refused(
+            Outcome::Lapsed.name(),
+            format!("{flaw}; the network runs version {active}{advice}"),
+        ))
     })
 }
 

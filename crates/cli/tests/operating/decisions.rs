@@ -229,23 +229,9 @@ fn a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals()
     let balance = || runtime.block_on(client.account(AccountId(1), None)).map(|read| read.1.balance);
     doomed.pay(500);
     assert_eq!(balance().unwrap(), 1501);
-    let (founded, later) = (EpochChain::new(&client.network().genesis), client.epochs());
 
     undo_keys_of_both_kinds(&mut doomed, &ALL);
     assert_eq!(balance().unwrap(), 1001);
-
-    // Release 0.7.0 reads only the first approval of each member.
-    let is_enough_for_0_7_0 = |validator| {
-        let request = switchyard_api::HandoffsRequest { known_epoch: 1, ..Default::default() };
-        let reply = runtime.block_on(async { client.api(validator).unwrap().get_handoffs(request).await });
-        switchyard_client::decision_in(&reply.unwrap().into_inner()).is_some_and(|mut shown| {
-            shown.approvals.sort_by_key(|(member, _)| *member);
-            shown.approvals.dedup_by_key(|(member, _)| *member);
-            later.has_honest_approver(&shown.motion, &shown.approvals)
-                && founded.has_honest_approver(&shown.motion, &shown.approvals)
-        })
-    };
-    assert!(ALL.map(ValidatorId).into_iter().any(is_enough_for_0_7_0));
 }
 
 #[test]
@@ -389,9 +375,9 @@ fn a_loss_activates_no_version_and_brings_back_no_order_that_an_earlier_loss_has
     assert_ne!(doomed.run("balance 12").done()["key"], key);
 }
 
-/// Release 0.7.0 leaves the file `orders` as it is, which the test does by putting a copy back.
+/// The download of a snapshot leaves the file `orders` as it is, which the test does by putting a copy back.
 #[test]
-fn a_loss_keeps_no_order_that_was_overtaken_while_the_validators_had_stepped_back() {
+fn a_loss_keeps_no_order_that_was_overtaken_in_blocks_that_went_unnoted() {
     let mut doomed = Doomed::start();
     let [stale, new] = ["stale", "new"]
         .map(|its| doomed.run(&format!("keygen --out {its}.key")).done()["public_key"].take());

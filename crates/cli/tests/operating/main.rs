@@ -4,6 +4,7 @@ mod adapter;
 mod audit;
 mod bench;
 mod checkpoints;
+mod coming_forward;
 mod damage;
 mod dates;
 mod decisions;

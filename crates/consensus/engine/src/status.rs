@@ -11,7 +11,6 @@ pub enum Phase {
         reports: usize,
         reports_needed: usize,
         /// Its operator's word that the disk is current would end the wait.
-        #[serde(default)]
         may_vouch: bool,
     },
     /// May have forgotten a vote, so it only follows until a new epoch readmits it.
@@ -54,10 +53,8 @@ pub struct Counters {
     pub proposals_made: u64,
     pub leader_changes: u64,
     /// Views, terms or rounds that were entered because an earlier one was given up.
-    #[serde(default)]
     pub view_changes: u64,
     /// Those of them that the backstop brought about.
-    #[serde(default)]
     pub backstop_turns: u64,
     pub batches_fetched: u64,
     /// Quorums that a relay brought before the votes did.
@@ -96,10 +93,8 @@ pub struct EngineStatus {
     /// The median of the validators' clocks, which is the same unless they have been wrong.
     pub wall_time: Timestamp,
     /// A payer whose clock shows `wall_time` waits, since too few members' clocks agree on whether a deadline has passed.
-    #[serde(default)]
     pub awaits_clocks: bool,
     /// Too few clocks bear out `network_time`, so only a payer whose clock shows `wall_time` can get a block.
-    #[serde(default)]
     pub doubts_time: bool,
     /// The engine's terms of the buffer cap, by owner.
     pub buffered_bytes: Vec<(String, usize)>,
@@ -109,36 +104,25 @@ pub struct EngineStatus {
     /// These are what a decision to recover is drafted from.
     pub frontier: Frontier,
     /// The encoded headers that only its seal covers, newest first and in hexadecimal. They prove which of the other
-    /// validators' seals lie under its own. Releases up to 0.7.0 do not say.
-    #[serde(default)]
-    pub sealed_headers: Option<Vec<String>>,
+    /// validators' seals lie under its own.
+    pub sealed_headers: Vec<String>,
     /// It follows only because it has sealed a decision without loss, and so still has its own disk.
-    #[serde(default)]
     pub follows_intact: bool,
     /// The next members, if it has sealed a block that changes them and has seen no certificate for that.
-    #[serde(default)]
     pub sealed_members: Option<ValidatorSet>,
-    #[serde(default)]
     pub turn: Option<Turn>,
     pub start: StartId,
-    /// How long ago that start was. Earlier releases do not say.
-    #[serde(default)]
-    pub uptime_us: Option<u64>,
+    /// How long ago that start was.
+    pub uptime_us: u64,
     /// How long before it was sent this status was taken.
-    #[serde(default)]
     pub age_us: u64,
-    #[serde(default)]
     pub key: Option<PublicKey>,
-    #[serde(default)]
     pub attests: bool,
     /// Its ledger falls short of its log, so it seals nothing, not even a decision.
-    #[serde(default)]
     pub stands_still: bool,
     /// Its epoch is of version 1 or 2, so whatever is signed now will expire with the upgrade.
-    #[serde(default)]
     pub is_before_upgrade: bool,
-    /// Releases up to 0.6.0 do not say.
-    pub versions: Option<Versions>,
+    pub versions: Versions,
     pub counters: Counters,
 }
 

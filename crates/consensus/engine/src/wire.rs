@@ -222,18 +222,18 @@ pub enum Request {
     Shown {
         batches: Vec<BatchId>,
     },
-    /// Certificates of the proposals between these two, about [`WAYPOINT_SPACING`] apart. Since wire version 8.
+    /// Certificates of the proposals between these two, about [`WAYPOINT_SPACING`] apart.
     Waypoints {
         epoch: EpochNumber,
         after: Sequence,
         before: Sequence,
     },
-    /// What the receiver has committed at this place. Since wire version 8.
+    /// What the receiver has committed at this place.
     Landmark {
         epoch: EpochNumber,
         sequence: Sequence,
     },
-    /// The next few handoffs that begin eras, for an asker that knows the epochs up to `known`. Since wire version 8.
+    /// The next few handoffs that begin eras, for an asker that knows the epochs up to `known`.
     Eras {
         known: EpochNumber,
     },

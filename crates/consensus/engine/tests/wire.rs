@@ -4,8 +4,6 @@ use switchyard_engine::wire::*;
 use switchyard_types::*;
 
 /// A change to a line is a new [`WIRE_VERSION`].
-const VERSION_7: &str = include_str!("wire-7.hex");
-/// What version 8 has added.
 const VERSION_8: &str = include_str!("wire-8.hex");
 
 fn samples() -> Vec<Message> {
@@ -138,10 +136,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
 #[test]
 fn every_version_keeps_its_layout() {
     let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
-    assert!(
-        (WIRE_VERSION, &frames) == (8, &[VERSION_7, VERSION_8].concat()),
-        "the frames are now:\n{frames}"
-    );
+    assert!((WIRE_VERSION, &frames) == (9, &VERSION_8.into()), "the frames are now:\n{frames}");
 }
 
 #[test]

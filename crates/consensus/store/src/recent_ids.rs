@@ -10,7 +10,7 @@ use switchyard_types::*;
 
 use crate::cursor::Cursor;
 use crate::format::Reach;
-use crate::search::{releases, shared_fingerprint};
+use crate::search::releases;
 use crate::{History, ReadError};
 
 /// It takes four bytes for each entry.
@@ -29,6 +29,10 @@ struct CommitIds {
     earliest_id: Timestamp,
     /// Ascending.
     fingerprints: Box<[u32]>,
+}
+
+fn fingerprint(id: SubmissionId) -> u32 {
+    crc32fast::hash(&id.0)
 }
 
 impl RecentIds {
@@ -56,7 +60,7 @@ impl RecentIds {
                 );
             }
             if let Some(earliest_id) = ids.iter().map(|id| id.time()).min() {
-                let mut fingerprints: Box<[_]> = ids.into_iter().map(shared_fingerprint).collect();
+                let mut fingerprints: Box<[_]> = ids.into_iter().map(fingerprint).collect();
                 fingerprints.sort_unstable();
                 self.commits.push_back(CommitIds { time: entry.reach.time, earliest_id, fingerprints });
             }
@@ -70,7 +74,7 @@ impl RecentIds {
 
     /// False if no entry up to the last update has this `id`, which must still be within its window.
     pub fn may_hold(&self, id: SubmissionId) -> bool {
-        let (time, wanted) = (id.time(), shared_fingerprint(id));
+        let (time, wanted) = (id.time(), fingerprint(id));
         let mut since = self.commits.iter().rev().take_while(|commit| commit.time + ID_EARLY_MAX >= time);
         self.unread.is_some_and(|unread| unread + ID_EARLY_MAX >= time)
             || since.any(|commit| {

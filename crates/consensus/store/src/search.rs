@@ -26,11 +26,6 @@ fn fingerprint(scope: Scope, id: SubmissionId, scratch: &mut Vec<u8>) -> u32 {
     crc32fast::hash(scratch)
 }
 
-/// A submission of several lines has this fingerprint too, by which release 0.7.0 finds its later actors.
-pub(crate) fn shared_fingerprint(id: SubmissionId) -> u32 {
-    crc32fast::hash(&id.0)
-}
-
 /// The included submissions, each with the height of its block.
 fn included(step: &Step) -> impl Iterator<Item = (Glance<'_>, Height)> {
     let heights = |header: &Header| std::iter::repeat_n(header.height, header.entries as usize);
@@ -63,12 +58,11 @@ impl Default for Keys {
 impl Keys {
     pub fn add(&mut self, step: &Step) {
         let (Self { range, fingerprints }, mut scratch) = (self, Vec::new());
-        for Glance { scope, id, is_named, weight, .. } in step.included() {
+        for Glance { scope, id, is_named, .. } in step.included() {
             let time = id.time();
             (range.earliest, range.latest) = (range.earliest.min(time), range.latest.max(time));
             range.has_names |= is_named;
             fingerprints.push(fingerprint(scope, id, &mut scratch));
-            fingerprints.extend((weight > 1).then(|| shared_fingerprint(id)));
         }
     }
 }

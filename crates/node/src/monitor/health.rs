@@ -127,7 +127,7 @@ impl Snapshot {
         let switch = self.switch_too_new().map(|Switch { protocol, height, .. }| {
             format!("this release lacks {protocol:?}, and halts at height {height} unless it is upgraded")
         });
-        let version = self.engine.versions.as_ref().filter(|its| its.will_halt()).map(|its| {
+        let version = Some(&self.engine.versions).filter(|its| its.will_halt()).map(|its| {
             format!(
                 "this release lacks version {}, and halts at its activation unless it is upgraded",
                 its.active.next()

@@ -41,7 +41,7 @@ pub fn render(monitor: &Monitor) -> String {
         ];
         page.0.register("validator", "Who this is, and what it runs", Info::new(labels));
         page.chain(&snapshot.engine);
-        snapshot.engine.versions.iter().for_each(|versions| page.versions(versions));
+        page.versions(&snapshot.engine.versions);
         page.peers(&snapshot.engine.peers);
         page.hazards(snapshot);
         page.work(snapshot);

@@ -32,15 +32,7 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
             }
             decision => {
                 // A checker that knows only the later keys needs their approvals to go back.
-                let (memory, mut kept) =
-                    (&context.sources.memory, approved.with_approvals(&approvals, &electorate));
-                let remembered = memory.epochs();
-                let newest =
-                    remembered.iter().chain(memory.checkpoint()).max_by_key(|its| its.current().epoch);
-                if let Some(newest) = newest.filter(|_| !request.later_approvals.is_empty()) {
-                    newest.put_approvals_first(&mut kept);
-                }
-                memory.note_decision(kept);
+                context.sources.memory.note_decision(approved.with_approvals(&approvals, &electorate));
                 Ok::<_, String>(decision)
             }
         }

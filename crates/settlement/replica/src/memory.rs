@@ -145,8 +145,8 @@ impl Memory {
         }
     }
 
-    /// Forgets the orders that the state of a validator which is just starting has overtaken. Release 0.7.0 notes no orders,
-    /// and neither does the download of a snapshot, so a later order on the same subject may have gone unnoted.
+    /// Forgets the orders that the state of a validator which is just starting has overtaken. The download of a snapshot
+    /// notes no orders, so a later order on the same subject may have gone unnoted.
     pub fn forget_overtaken_orders(&self, executor: &Executor, epochs: &EpochChain) {
         if let Ok(ledger) = executor.ledger.read().live() {
             self.orders.lock().forget_overtaken(ledger, epochs);

@@ -104,7 +104,7 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
 
 /// A validator that lacks the version may have committed its activation, and stopped before anybody else had the certificate.
 fn activation(view: &EngineStatus) -> Option<String> {
-    let versions = view.versions.as_ref()?;
+    let versions = &view.versions;
     (versions.ready.len() >= versions.needed?).then(|| {
         let next = versions.active.next();
         format!(". Version {next} is due and may be active already, which stops validators that lack it: upgrade those")
@@ -163,7 +163,7 @@ pub fn sample_peer(number: u16) -> switchyard_engine::PeerStatus {
 pub fn sample_status() -> EngineStatus {
     EngineStatus {
         sealed_members: None,
-        sealed_headers: None,
+        sealed_headers: Vec::new(),
         follows_intact: false,
         frontier: Frontier {
             round: Round(0),
@@ -177,9 +177,14 @@ pub fn sample_status() -> EngineStatus {
         attests: false,
         stands_still: false,
         is_before_upgrade: false,
-        versions: None,
+        versions: switchyard_engine::Versions {
+            active: FormatVersion::V3,
+            runs: FormatVersion::V3,
+            ready: Vec::new(),
+            needed: None,
+        },
         start: Digest::ZERO,
-        uptime_us: None,
+        uptime_us: 0,
         age_us: 0,
         phase: Phase::Voting,
         height: Height(9),
@@ -240,7 +245,7 @@ mod tests {
     fn a_stall_at_an_activation_names_the_new_version() {
         let (active, ready) = (FormatVersion::V3, (0..25).map(ValidatorId).collect());
         let versions = switchyard_engine::Versions { active, runs: active.next(), ready, needed: Some(25) };
-        let stalled = diagnose(|view| (view.voters, view.versions) = (24, Some(versions)));
+        let stalled = diagnose(|view| (view.voters, view.versions) = (24, versions));
         assert!(stalled.explanation.contains("Version 4 is due"), "{stalled:?}");
     }
 

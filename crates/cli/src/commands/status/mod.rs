@@ -55,7 +55,7 @@ struct Status {
     /// Who prepares proposals, unless everyone does.
     panel: Option<Vec<ValidatorId>>,
     pending_switch: Option<Switch>,
-    versions: Option<Versions>,
+    versions: Versions,
     quorum: usize,
     voters: usize,
     buffered_bytes: u64,

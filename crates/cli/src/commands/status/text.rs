@@ -39,20 +39,17 @@ pub fn render(status: &Status) -> String {
     let list = |validators: &[ValidatorId]| {
         validators.iter().map(ValidatorId::to_string).collect::<Vec<_>>().join(", ")
     };
-    if let Some(Versions { active, runs, ready, needed }) = &status.versions {
-        let due = (runs > active).then(|| format!("; the activation of version {} is due", active.next()));
-        lines.push(format!("version   {active}{}", due.unwrap_or_default()));
-        if needed.is_some() || !ready.is_empty() {
-            let takes =
-                needed.map_or("a motion to activate it".into(), |needed| format!("{needed} to activate it"));
-            let (count, next) = (ready.len(), active.next());
-            lines.push(format!(
-                "upgrade   {count} of {size} are ready for version {next}, and it takes {takes}"
-            ));
-            let all = status.validators.iter().map(|row| row.validator);
-            let unready: Vec<_> = all.filter(|validator| !ready.contains(validator)).collect();
-            lines.extend((!unready.is_empty()).then(|| format!("not ready {}", list(&unready))));
-        }
+    let Versions { active, runs, ready, needed } = &status.versions;
+    let due = (runs > active).then(|| format!("; the activation of version {} is due", active.next()));
+    lines.push(format!("version   {active}{}", due.unwrap_or_default()));
+    if needed.is_some() || !ready.is_empty() {
+        let takes =
+            needed.map_or("a motion to activate it".into(), |needed| format!("{needed} to activate it"));
+        let (count, next) = (ready.len(), active.next());
+        lines.push(format!("upgrade   {count} of {size} are ready for version {next}, and it takes {takes}"));
+        let all = status.validators.iter().map(|row| row.validator);
+        let unready: Vec<_> = all.filter(|validator| !ready.contains(validator)).collect();
+        lines.extend((!unready.is_empty()).then(|| format!("not ready {}", list(&unready))));
     }
     lines.extend(status.panel.iter().map(|panel| format!("panel     {}", list(panel))));
     if !diagnosis.missing.is_empty() {

@@ -141,8 +141,8 @@ fn a_validator_whose_quorum_needs_a_peer_that_is_far_ahead_says_how_far() {
 
 /// A leader owes only what a quorum holds, so a peer that forgot the lease would let a censor serve the queue in shares.
 #[test]
-fn a_busy_origin_keeps_its_room_through_a_peers_restart_once_nobody_can_step_back() {
-    for (version, is_kept) in [(FormatVersion::V3, false), (FormatVersion::V4, true)] {
+fn a_busy_origin_keeps_its_room_through_a_peers_restart() {
+    for version in [FormatVersion::V3, FormatVersion::NEWEST] {
         let found = |genesis| Genesis { version: version.0.into(), ..genesis };
         let mut core = laggard_from(Height(0), found, None);
         let id = Batch::new(vec![1; 100_000].into()).unwrap().id();
@@ -165,7 +165,7 @@ fn a_busy_origin_keeps_its_room_through_a_peers_restart_once_nobody_can_step_bac
         assert_eq!(restarted.recovery.amnesia(), None);
         let credit = &mut restarted.mempool.pool.credit;
         credit.pass_time(Timestamp(0) + limits::ID_LATE_MAX);
-        assert_eq!(credit.leased_bytes(LEADER), if is_kept { leased } else { 0 });
+        assert_eq!(credit.leased_bytes(LEADER), leased);
         credit.pass_time(Timestamp(0) + 2 * limits::ID_LATE_MAX);
         assert_eq!(credit.leased_bytes(LEADER), 0);
     }

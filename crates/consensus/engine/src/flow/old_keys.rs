@@ -3,7 +3,6 @@
 use super::*;
 use crate::sync::corroboration::{Question, Shown};
 use crate::sync::requester::patience;
-use crate::wire::dialect::speaks_8;
 use crate::wire::{Landmark, Offer, Request, handoffs_in};
 
 impl Core {
@@ -71,12 +70,7 @@ impl Core {
             let position = self.peers[*peer].position;
             (position.epoch, position.sequence) >= question.place && self.peers.is_live(self.now, *peer)
         };
-        // A peer of release 0.7.0 cannot be asked, and a laggard must still catch up beside it. None can run version 4.
-        let may_be_mixed = self.furthest_epochs().current().config.version < FormatVersion::V4;
-        let agrees = |peer: &ValidatorId| {
-            let wire = self.peers[*peer].wire;
-            question.confirmed.contains(*peer) || may_be_mixed && wire.is_some() && !speaks_8(wire)
-        };
+        let agrees = |peer: &ValidatorId| question.confirmed.contains(*peer);
         let witnesses = || self.peers.others().filter(has_passed);
         let (agreeing, liars_max) = (witnesses().filter(agrees).count(), self.furthest_epochs().liars_max());
         // A liar must not keep the last copy from a recovery. Its decision names the base, so no false copy seals it.

@@ -29,7 +29,7 @@ struct Saved {
     sealed: Sealed,
     /// These two come last, since the log does not write again an ending that has not changed.
     module: Option<WireNote>,
-    /// They outlive the epoch. There are none before version 4, since release 0.7.0 could not read them.
+    /// They outlive the epoch. A checkpoint from before release 0.8.0 ends without them.
     #[borsh(serialize_with = "write_ending", deserialize_with = "read_ending")]
     lessees: Vec<ValidatorId>,
 }
@@ -146,10 +146,7 @@ impl Core {
                 high_water: self.guard.high_water(),
                 sealed: self.chain.sealed().clone(),
                 module: module().map(votes::to_wire).or_else(|| self.epoch.saved_module.take()),
-                lessees: match self.chain.epochs.current().version >= FormatVersion::V4 {
-                    true => self.mempool.pool.credit.lessees(self.me()),
-                    false => Vec::new(),
-                },
+                lessees: self.mempool.pool.credit.lessees(self.me()),
             };
             self.mark = Mark { epoch, serial: self.mark.serial + 1 };
             self.outbox.write_synced(

@@ -467,16 +467,15 @@ fn a_laggard_that_knows_later_keys_believes_no_recovery_by_the_replaced_ones() {
     assert!(!core.lineages.lacks_recovery());
 }
 
-/// It has proved that the founding keys are replaced, and that `version` is active. Its peers speak these `wires`, and the
-/// first has sent a forgery.
-fn shown_a_forgery(version: FormatVersion, wires: [u16; 3]) -> Core {
+/// It has proved that the founding keys are replaced, and that `version` is active. Its first peer has sent a forgery.
+fn shown_a_forgery(version: FormatVersion) -> Core {
     let mut core = new_machine();
     let keys = KEYS.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
     core.chain.epochs = EpochChain::new(&Genesis { version: version.0.into(), ..keys });
     let next = new_keys(&core, 1).header.next_epoch.map(|next| *next);
     core.on_proved(chain_of(&core, certify_with(&core, (Round(0), 2), Digest([2; 32]), 2, next)));
-    for (peer, wire) in PEERS.into_iter().zip(wires) {
-        core.on_link(peer, Some(wire));
+    for peer in PEERS {
+        core.on_link(peer, Some(link::WIRE_VERSION));
         let position = Position { sequence: Sequence(1), ..core.chain.position() };
         hear(&mut core, peer, position, Lineage { attests: true, ..Lineage::default() });
     }
@@ -495,18 +494,15 @@ fn deny(core: &mut Core, peer: ValidatorId) {
 }
 
 #[test]
-fn no_peer_of_the_last_release_bears_out_replaced_keys_once_version_4_is_active() {
-    assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V4, [7; 3])));
-}
-
-#[test]
-fn a_liar_gains_nothing_by_posing_as_the_last_release() {
-    assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V3, [7, 8, 8])));
+fn a_peer_that_does_not_answer_bears_out_no_forgery_by_replaced_keys() {
+    for version in [FormatVersion::V3, FormatVersion::V4] {
+        assert!(!takes_the_forgery(&mut shown_a_forgery(version)), "it was taken to agree");
+    }
 }
 
 /// Whether it copies from the first peer, which alone is ahead, if so many of the others are `silent`.
 fn copies_from_a_lone_holder(silent: usize, is_drafted: bool) -> bool {
-    let mut core = shown_a_forgery(FormatVersion::V4, [8; 3]);
+    let mut core = shown_a_forgery(FormatVersion::V4);
     PEERS[1..].iter().for_each(|peer| hear_attestation(&mut core, *peer, true));
     PEERS[1..1 + silent].iter().for_each(|peer| core.on_link(*peer, None));
     if is_drafted {
@@ -526,18 +522,11 @@ fn a_draft_excuses_silent_members_only_beside_a_quorum() {
     assert_eq!([1, 2].map(|silent| copies_from_a_lone_holder(silent, true)), [true, false]);
 }
 
-/// A known issue. The second peer is honest, but its release has no answer to the question.
-#[test]
-#[should_panic(expected = "it was taken to agree")]
-fn known_bug_a_peer_of_the_last_release_bears_out_a_forgery_by_replaced_keys() {
-    assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V3, [8, 7, 8])), "it was taken to agree");
-}
-
 /// A known issue. It hears the same if the first peer holds the last copy, and the second lies.
 #[test]
 #[should_panic(expected = "one denial did not stop it")]
 fn known_bug_a_machine_that_a_decision_names_copies_a_forgery_that_few_deny() {
-    let mut core = shown_a_forgery(FormatVersion::V4, [8; 3]);
+    let mut core = shown_a_forgery(FormatVersion::V4);
     core.on_summons(core.recovery.id, true);
     deny(&mut core, PEERS[1]);
     assert!(!takes_the_forgery(&mut core));

@@ -10,7 +10,6 @@ use switchyard_types::*;
 use super::fetcher::Fetching;
 use super::requester::patience;
 use crate::chain::Chain;
-use crate::wire::dialect::speaks_8;
 use crate::wire::{Message, Request, WAYPOINT_SPACING, waypoints_max};
 
 /// A commit of so many proposals is not worth a request.
@@ -87,7 +86,7 @@ impl Waypoints {
             }
             let spent: ValidatorSet =
                 self.asked.iter().map(|asked| asked.peer).chain(self.tried.iter()).collect();
-            let may_help = |peer: &ValidatorId| speaks_8(context.peers[*peer].wire) && !spent.contains(*peer);
+            let may_help = |peer: &ValidatorId| !spent.contains(*peer);
             // A waypoint leads nowhere new, so the sender will do even while no peer counts as live, or as a guide.
             let holders = context.reached(after.next()).chain([sender]).filter(may_help);
             let may_yet_help = |asked: &Asked| after < asked.expected && now < asked.until + LATENESS_MAX;

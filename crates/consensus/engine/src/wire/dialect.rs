@@ -1,5 +1,5 @@
-//! All that differs between the wire versions of one release. Version 8 adds three requests and their answers, which a
-//! link of version 7 drops. In the [trial release](Build::TRIAL), heartbeats have another kind and a further field.
+//! All that differs between the wire versions of one release. In the [trial release](Build::TRIAL), heartbeats have another
+//! kind and a further field.
 //!
 //! The engine makes each frame in the oldest version that has it. It is translated as it leaves the engine, since the peer may have
 //! come back as another release while the frame was waiting. A message that changes gets a new kind, so a frame can be read
@@ -15,13 +15,6 @@ use crate::peers::Peers;
 
 const HEARTBEAT: &[u8] = &[3];
 const TRIAL_HEARTBEAT: &[u8] = b"\xf0trial";
-/// How those requests and answers begin. None is broadcast.
-const KINDS_OF_8: [&[u8]; 6] = [&[4, 12], &[4, 13], &[4, 14], &[27], &[28], &[29]];
-
-/// Whether a peer on such a link answers those requests.
-pub fn speaks_8(wire: Option<u16>) -> bool {
-    wire >= Some(8)
-}
 
 fn is_trial(wire: u16) -> bool {
     Build::TRIAL.is_some_and(|trial| wire >= trial.wire.newest)
@@ -29,12 +22,6 @@ fn is_trial(wire: u16) -> bool {
 
 /// Appends `output`, with any frame in the version of the link that it takes.
 pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
-    if let Output::Send { to: Recipient::One(peer), frame, .. } = &output
-        && !speaks_8(peers[*peer].wire)
-        && KINDS_OF_8.iter().any(|kind| frame.starts_with(kind))
-    {
-        return;
-    }
     if let Output::Send { to: Recipient::One(peer), frame, .. } = &mut output
         && peers[*peer].wire.is_some_and(is_trial)
         && let Some(fields) = frame.strip_prefix(HEARTBEAT)
@@ -49,25 +36,5 @@ pub fn understand(frame: &[u8], newest: u16) -> Cow<'_, [u8]> {
     match is_trial(newest).then(|| frame.strip_prefix(TRIAL_HEARTBEAT)).flatten() {
         Some(fields) => [HEARTBEAT, fields].concat().into(),
         None => frame.into(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::wire::{Message, Request};
-
-    #[test]
-    fn the_kinds_that_version_7_lacks_are_listed() {
-        let (epoch, sequence) = Default::default();
-        let added = [
-            Message::Request(Request::Waypoints { epoch, after: sequence, before: sequence }),
-            Message::Request(Request::Landmark { epoch, sequence }),
-            Message::Request(Request::Eras { known: epoch }),
-            Message::Waypoints { epoch, certificates: Vec::new() },
-            Message::Landmark { epoch, sequence, landmark: None },
-            Message::Eras(Vec::new()),
-        ];
-        assert!(added.iter().zip(KINDS_OF_8).all(|(message, kind)| message.encode().starts_with(kind)));
     }
 }

@@ -10,7 +10,7 @@ use switchyard_types::*;
 /// In one lead a peer may name so many places in a row within a hole, and send nothing from them.
 pub(super) const PLACES_MAX: u32 = 8;
 
-/// A request with this time asks for an edge. Release 0.7.0 answers that it holds nothing so young.
+/// A request with this time asks for an edge.
 pub(crate) const FOR_THE_EDGE: Timestamp = Timestamp(u64::MAX);
 
 /// A question to one peer.

@@ -199,25 +199,11 @@ fn a_laggard_keeps_a_certificate_for_every_few_blocks_although_its_requests_take
 #[should_panic(expected = "one commit has")]
 fn known_bug_a_laggard_stores_long_commits_if_no_peer_gives_it_further_certificates() {
     let mut cluster = with_laggard(300);
-    cluster.machines[3].release.wire.newest = 7;
-    cluster.restart(3);
-    expect_short_commits(&mut cluster);
-}
-
-#[test]
-fn a_peer_of_wire_version_7_is_asked_for_nothing_newer() {
-    let mut cluster = quiet(lean("pbft", 4));
-    cluster.kill(3);
-    cluster.serve(&[0, 1, 2], seconds(2), SOON);
-    cluster.machines[3].release.wire.newest = 7;
-    let asked = lie_with(&mut cluster, 3, |_, message| {
+    lie_with(&mut cluster, 3, |_, message| {
         matches!(message, Message::Request(switchyard_engine::wire::Request::Waypoints { .. })).then(Vec::new)
     });
-    cluster.set_load(Some(millis(5)));
-    cluster.expect("it is behind", seconds(60), |cluster| cluster.newest().height > Height(50));
     cluster.restart(3);
-    cluster.expect("it catches up", SOON, |cluster| cluster.height(3) > Some(Height(50)));
-    assert_eq!(asked.get(), 0);
+    expect_short_commits(&mut cluster);
 }
 
 /// The commit's holder has room on its link for one frame of an answer, and so loses the rest, as the transport would.

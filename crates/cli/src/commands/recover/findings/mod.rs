@@ -188,9 +188,7 @@ impl Findings {
 
     /// The validators that would halt after `decision`, since their release lacks the version that it keeps active.
     fn outdated(&self, decision: &Decision) -> Vec<ValidatorId> {
-        self.those(|view| {
-            view.engine.versions.as_ref().is_some_and(|its| Some(its.runs) < decision.undone.version)
-        })
+        self.those(|view| Some(view.engine.versions.runs) < decision.undone.version)
     }
 
     fn silent(&self) -> Vec<ValidatorId> {
@@ -240,7 +238,7 @@ impl Findings {
 
 /// The headers from the validator's highest seal back towards the certified chain, on its own word.
 fn sealed_headers(view: &View) -> impl Iterator<Item = Header> {
-    let shown = view.engine.sealed_headers.iter().flatten();
+    let shown = view.engine.sealed_headers.iter();
     shown.filter_map(|text| borsh::from_slice(&hex::decode(text).ok()?).ok())
 }
 

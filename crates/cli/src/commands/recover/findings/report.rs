@@ -76,7 +76,7 @@ impl Findings {
     /// No header shows it, so this is the word of the validators that hold the certified block.
     fn activation_pending(&self) -> Option<FormatVersion> {
         let holders = self.views.iter().filter(|view| view.engine.height >= self.certified.height);
-        let mut versions = holders.filter_map(|view| view.engine.versions.as_ref());
+        let mut versions = holders.map(|view| &view.engine.versions);
         versions.find(|its| its.needed.is_some()).map(|its| its.active.next())
     }
 

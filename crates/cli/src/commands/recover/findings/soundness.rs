@@ -96,10 +96,7 @@ impl Findings {
         let is_displaced = |its: Frontier| {
             its.height > self.certified.height && !its.round.is_decided() && !kept.contains(&its.block)
         };
-        // Release 0.7.0 shows no headers, so among its validators every lower seal would look displaced.
-        self.those(|view| {
-            view.engine.sealed_headers.is_some() && self.frontier_of(view).is_some_and(is_displaced)
-        })
+        self.those(|view| self.frontier_of(view).is_some_and(is_displaced))
     }
 
     pub(super) fn require_enough_validators(&self, decision: &Decision) -> Result<(), Failure> {

@@ -258,7 +258,7 @@ fn one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_
         let paths = [vec![sealed], vec![findings.certified.clone()], vec![child(&between, 0), between]];
         for (View { engine, .. }, path) in findings.views.iter_mut().zip(paths) {
             (engine.frontier.block, engine.frontier.proposal) = (path[0].hash(), path[0].hash());
-            engine.sealed_headers = Some(path.iter().map(|header| hex::encode(encode(header))).collect());
+            engine.sealed_headers = path.iter().map(|header| hex::encode(encode(header))).collect();
             engine.phase = Phase::Following { reason: String::new() };
         }
         findings.require_sound(&findings.draft(false, 0)).is_ok()
@@ -281,7 +281,7 @@ fn next_member_with(sealers: usize) -> u16 {
     next.follow_by(&next.clone(), &Digest::ZERO, Some(Recovery { loss: Some(loss) }));
     let sealed = Header { next_epoch: Some(next.into()), ..findings.certified.clone() };
     for view in findings.views.iter_mut().take(sealers) {
-        view.engine.sealed_headers = Some(vec![hex::encode(encode(&sealed))]);
+        view.engine.sealed_headers = vec![hex::encode(encode(&sealed))];
     }
     findings.draft(true, 0).undone.next_member
 }
@@ -314,7 +314,7 @@ fn a_draft_covers_a_half_sealed_loss_that_supersedes_a_generation_again() {
     let seal = |its| (its, epoch.sign(its, &keys.key(TestKey::Validator(its)), statement).signature);
     let certificate = Quorum { statement, signatures: [0, 1, 2].map(ValidatorId).map(seal).into() };
     for view in findings.views.iter_mut().take(2) {
-        view.engine.sealed_headers = Some(vec![hex::encode(encode(&header))]);
+        view.engine.sealed_headers = vec![hex::encode(encode(&header))];
     }
     findings.epochs = findings.epochs.branch(&[Handoff { header, certificate }]).unwrap();
     assert!(findings.draft(true, 0).loss().unwrap().covers(&first.loss().unwrap()));
@@ -324,19 +324,9 @@ fn a_draft_covers_a_half_sealed_loss_that_supersedes_a_generation_again() {
 fn beside_a_bare_seal() -> Findings {
     let mut views = vec![view(0, 9, 0, 9), view(1, 9, 0, 9), view(2, 9, 2, 11), view(3, 9, 0, 9)];
     views.iter_mut().for_each(|view| view.engine.phase = Phase::Following { reason: String::new() });
-    (views[2].engine.frontier.proposal, views[2].engine.sealed_headers) = (Digest([11; 32]), None);
+    views[2].engine.frontier.proposal = Digest([11; 32]);
     views[2].engine.frontier.block = Digest([11; 32]);
     findings(4, FaultModel::Byzantine, views)
-}
-
-/// A known issue. Release 0.7.0 does not show that its block extends the lower one, and a liar could pose as that release.
-#[test]
-#[should_panic(expected = "it says higher_seal")]
-fn known_bug_a_lower_seal_counts_as_displaced_by_one_of_release_0_7_0() {
-    let mut findings = beside_a_bare_seal();
-    findings.views[0].engine.frontier = view(0, 9, 2, 10).engine.frontier;
-    findings.views[0].engine.sealed_headers = Some(Vec::new());
-    assert!(findings.require_sound(&findings.draft(false, 0)).is_ok(), "it says higher_seal");
 }
 
 /// A known issue. The only honest holder of a block with receipts could give the same answer.
@@ -568,7 +558,7 @@ fn a_loss_lists_an_activation_that_is_pending_at_its_base() {
     let is_listed = |needed, accepts_loss| {
         let mut views = vec![view(0, 9, 0, 9)];
         let (active, runs) = (FormatVersion::V3, FormatVersion::V4);
-        views[0].engine.versions = Some(Versions { active, runs, ready: Vec::new(), needed });
+        views[0].engine.versions = Versions { active, runs, ready: Vec::new(), needed };
         let findings = findings(4, FaultModel::Byzantine, views);
         findings.text(&findings.draft(accepts_loss, 0)).contains("version 4 is pending")
     };
@@ -630,7 +620,7 @@ fn known_bug_a_draft_without_loss_passes_on_a_half_sealed_loss() {
     for its in [0, 1] {
         let mut sealer = view(its, 9, first.round().0, 10);
         sealer.engine.frontier.block = sealed.hash();
-        sealer.engine.sealed_headers = Some(vec![hex::encode(encode(&sealed))]);
+        sealer.engine.sealed_headers = vec![hex::encode(encode(&sealed))];
         sealer.engine.phase = Phase::Following { reason: String::new() };
         findings.views[usize::from(its)] = sealer;
     }
