@@ -1,6 +1,6 @@
 # Upgrading a network of 0.6.0
 
-A model followed [the manual's steps](../../docs/operations/upgrading.md#from-060-or-earlier) once, with the real binaries of 0.6.0 and 0.7.0. The network had four validators
+A model followed [the manual's steps](../../docs/operations/older-data.md#from-060-or-earlier) once, with the real binaries of 0.6.0 and 0.7.0. The network had four validators
 as processes on four shared cores. Under 0.6.0 it paid a named transfer, a file, and 12,390 transfers of `bench`.
 
 | Step | Result |

@@ -44,7 +44,7 @@ use crate::user::signing::{OperatorOptions, live_generation};
 
 /// Import the names from before the upgrade to release 0.7, by a motion that members approve
 ///
-/// Only a network that has pruned its older blocks needs this. See docs/operations/upgrading.md.
+/// Only a network that has pruned its older blocks needs this. See docs/operations/older-data.md.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -176,7 +176,7 @@ fn check(motion: &ImportMotion, list: &Path, own_path: &Path, accepts_gap: bool)
     if let Some(HistoryGap { first, last }) = own.gap.or(motion.gap).filter(|_| !accepts_gap) {
         let message = format!(
             "nothing shows that the list has every name of blocks {first} to {last}, and one that it lacks can pay again. \
-             Read docs/operations/upgrading.md, and then approve with --accept-gap"
+             Read docs/operations/older-data.md, and then approve with --accept-gap"
         );
         return Err(Failure::refused("history_gap", message));
     }

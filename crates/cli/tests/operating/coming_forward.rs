@@ -21,7 +21,10 @@ fn comes_forward(mut net: Net, opens_in: FormatVersion) {
         skipping.fails(1, &format!("Activate version {} first", opens_in.next()));
     }
     for version in opens_in.next().0..=FormatVersion::NEWEST.0 {
-        assert_eq!(folder.run(&format!("upgrade now --to {version} --timeout 120")).done()["version"], version);
+        assert_eq!(
+            folder.run(&format!("upgrade now --to {version} --timeout 120")).done()["version"],
+            version
+        );
         assert_eq!(pay(&format!("version-{version}")).done()["repeat"], false);
     }
 

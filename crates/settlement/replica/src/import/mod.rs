@@ -119,7 +119,7 @@ impl Importer {
             tracing::warn!(
                 %first, %last,
                 "cannot vouch for the old names without these blocks. Unless enough others can, new names are refused \
-                 until the members approve a list: see docs/operations/upgrading.md"
+                 until the members approve a list: see docs/operations/older-data.md"
             );
         }
         self.save(&list)?;
