@@ -3,6 +3,7 @@
 use switchyard_types::FormatVersion;
 
 use crate::fixture::*;
+use crate::given_up::ALL;
 use crate::rolling::await_ready;
 use crate::upgrade::assert_keeps_its_receipts;
 
