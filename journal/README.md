@@ -40,6 +40,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Dealing pieces](decisions/dealing-pieces.md)
 - [Every protocol orders one hash chain of proposals](decisions/one-chain-of-proposals.md)
 - [Failing over quickly without making overload worse](decisions/client-failover.md)
+- [Fences that cannot repeat, and keys that return](decisions/fences-and-keys-that-return.md)
 - [Fitting 49 validators on one machine](decisions/fitting-49-on-one-machine.md)
 - [Four limits that stay](decisions/four-limits-that-stay.md)
 - [Freshness is a proof](decisions/freshness-is-a-proof.md)
