@@ -206,8 +206,7 @@ impl Requester {
         Sources { author, holders, far, .. }: Sources,
         width: usize,
     ) -> (bool, Vec<ValidatorId>) {
-        let has_room =
-            |peer| self.windows.get(&peer).is_none_or(|window| window.has_room(self.has_backlog));
+        let has_room = |peer| self.windows.get(&peer).is_none_or(|window| window.has_room(self.has_backlog));
         // Liars may be the only holders that are known, so now and then the rest have a turn.
         let anybody = holders.is_empty() || asked.attempts % ANYBODY_EVERY == ANYBODY_EVERY - 1;
         let is_source = |peer| (anybody || holders.contains(peer)) && has_room(peer);

@@ -89,7 +89,9 @@ impl Waypoints {
         {
             self.judge_answers(now, after);
             // Only waypoints up to `after` count against the room, and their commits wait for nothing here.
-            if self.asked.iter().any(|asked| now < asked.until) || chain.room_for_waypoints_after(after) < most {
+            if self.asked.iter().any(|asked| now < asked.until)
+                || chain.room_for_waypoints_after(after) < most
+            {
                 return;
             }
             let spent: ValidatorSet =

@@ -28,7 +28,10 @@ fn new_certificates_that_fill_a_laggards_room_neither_stop_it_nor_lengthen_its_c
             cluster.height(laggard).is_some_and(|its| its.0 + 50 > cluster.newest().height.0)
         });
         let longest = longest_commit(&mut cluster, laggard);
-        assert!(longest <= 12.max(longest_commit(&mut cluster, rest[0])), "{protocol}: a commit has {longest} steps");
+        assert!(
+            longest <= 12.max(longest_commit(&mut cluster, rest[0])),
+            "{protocol}: a commit has {longest} steps"
+        );
     }
 }
 
