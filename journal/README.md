@@ -40,6 +40,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Dealing pieces](decisions/dealing-pieces.md)
 - [Every protocol orders one hash chain of proposals](decisions/one-chain-of-proposals.md)
 - [Failing over quickly without making overload worse](decisions/client-failover.md)
+- [Fences that cannot repeat, and keys that return](decisions/fences-and-keys-that-return.md)
 - [Fitting 49 validators on one machine](decisions/fitting-49-on-one-machine.md)
 - [Four limits that stay](decisions/four-limits-that-stay.md)
 - [Freshness is a proof](decisions/freshness-is-a-proof.md)
@@ -248,6 +249,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A kept post waited for the next payment](bugs/a-kept-post-waited-for-a-payment.md)
 - [A key that can never sign was called unavailable](bugs/a-key-that-never-signs-was-called-unavailable.md)
 - [A laggard never asked for further payers](bugs/a-laggard-never-asked-for-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A laggard under load never caught up](bugs/a-laggard-under-load-never-caught-up.md)
 - [A late validator refused a client that had been posted again](bugs/a-late-validator-missed-a-new-post.md)
 - [A later loss dropped what an interrupted loss had kept](bugs/an-interrupted-loss-was-forgotten.md)
 - [A leaver on an empty disk could not help a recovery](bugs/a-leavers-empty-disk-had-no-link.md)
