@@ -140,6 +140,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What a client can make a validator hold or do](decisions/answering-clients.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
+- [What an ISO 20022 message asks for](decisions/what-an-iso-message-asks-for.md)
 - [What identifies an ISO 20022 payment](decisions/what-identifies-an-iso-payment.md)
 - [What version 4 has changed](decisions/what-version-4-must-change.md)
 - [When to take snapshots, and how to fetch one](decisions/snapshots.md)
