@@ -146,6 +146,24 @@ impl<M: Approvable> Approved<M> {
     }
 }
 
+impl Approved<Decision> {
+    /// Those of the members' keys in the `kept` chain must be a quorum. So that their thieves cannot decide, `later` approvals
+    /// by more members than can lie must add each later set of keys that is known.
+    pub fn verify(
+        &self,
+        kept: &EpochChain,
+        knowledge: &Knowledge,
+        later: &[(ValidatorId, Signature)],
+    ) -> Result<Verified<Decision>, String> {
+        let approvals = [&self.approvals[..], later].concat();
+        if !knowledge.lost().iter().all(|lost| lost.has_honest_approver(&self.motion, &approvals)) {
+            return Err("its approvers' operator keys have been replaced, and too few later keys approve it".into());
+        }
+        let verified = self.clone().into_verified(Generation::first(kept.network()), &kept.electorate());
+        verified.map_err(|error| error.to_string())
+    }
+}
+
 /// Gives a member a new operator key from the next epoch on. The old key has no more say in it than any
 /// other member's, so it may be lost or stolen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -1,7 +1,26 @@
 //! Authority lapses. Old keys and old sets of members prove nothing against newer ones, and a decision binds only what its
 //! approvers saw. docs/internals/changes-and-recoveries.md has the argument.
 
+use std::fmt;
+
 use crate::*;
+
+/// Each member has one key for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Validator,
+    Operator,
+}
+
+impl Role {
+    pub const BOTH: [Self; 2] = [Self::Validator, Self::Operator];
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Self::Validator { "validator" } else { "operator" })
+    }
+}
 
 impl EpochChain {
     /// Whether more members than can lie vouch for a `recovery` of `theirs`, with keys that are still theirs here. So
@@ -78,22 +97,6 @@ impl EpochChain {
         approvers.len() > self.current().committee().liars_max()
     }
 
-    /// Release 0.7.0 reads only each member's first approval. This puts just enough of those by the present keys first, so that
-    /// its checkers on this chain can follow, and the rest still serve those on earlier keys.
-    pub fn put_approvals_first(&self, Approved { motion, approvals }: &mut Approved<Decision>) {
-        let (members, generation) = (self.electorate(), Generation::first(self.network()));
-        let places = |member: ValidatorId| {
-            let mut own = (0..approvals.len()).filter(|place| approvals[*place].0 == member).peekable();
-            let (first, key) = (*own.peek()?, members.key_of(member)?);
-            Some((first, own.find(|place| motion.is_approved_by(generation, key, &approvals[*place].1))?))
-        };
-        let mut swaps = Vec::from_iter(self.current().committee().validators().filter_map(places));
-        swaps.sort_by_key(|(first, present)| first != present);
-        for (first, present) in swaps.into_iter().take(self.current().committee().liars_max() + 1) {
-            approvals.swap(first, present);
-        }
-    }
-
     /// Whether this checkpoint shows `theirs`, which has come to `height`, to be the work of retired keys. Only a recovery
     /// may part a chain from a checkpoint.
     pub fn discredits(&self, theirs: &Self, height: Height, decision: Option<&Approved<Decision>>) -> bool {
@@ -125,6 +128,36 @@ impl EpochChain {
     /// Whether this has ever been `member`'s validator key.
     pub fn has_listed(&self, member: ValidatorId, key: &PublicKey) -> bool {
         self.known_epochs().iter().any(|epoch| epoch.key_of(member) == Ok(key))
+    }
+
+    /// Whether this has ever been `member`'s key for that `role`, even without a seat.
+    pub(crate) fn has_listed_as(&self, role: Role, member: ValidatorId, key: &PublicKey) -> bool {
+        self.known_epochs().iter().any(|epoch| self.keys_in(epoch, role).get(member.index()) == Some(key))
+    }
+
+    /// The members' present keys for that `role`, by number.
+    pub fn keys(&self, role: Role) -> &[PublicKey] {
+        self.keys_in(self.current(), role)
+    }
+
+    fn keys_in<'a>(&'a self, epoch: &'a Epoch, role: Role) -> &'a [PublicKey] {
+        match role {
+            Role::Validator => &epoch.config.validators,
+            Role::Operator => self.operators_in(&epoch.config),
+        }
+    }
+
+    /// The keys that this chain has given to the members of `kept`, and that are newer than theirs there. Only a chain that has
+    /// seen every change of `kept` can have gone back to an earlier key on purpose.
+    pub fn keys_beyond(&self, kept: &Self, role: Role) -> Vec<(ValidatorId, PublicKey)> {
+        let has_seen_all = self.has_every_era_of(kept);
+        let is_newer = |(member, key): &(ValidatorId, PublicKey)| {
+            *key != Account::RETIRED.key
+                && *key != kept.keys(role)[member.index()]
+                && (has_seen_all || !kept.has_listed_as(role, *member, key))
+        };
+        let members = kept.current().committee().validators();
+        members.filter_map(|its| Some((its, *self.keys(role).get(its.index())?))).filter(is_newer).collect()
     }
 
     /// How many of the present members can lie.

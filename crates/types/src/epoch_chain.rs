@@ -269,7 +269,7 @@ impl EpochChain {
         Electorate::new(self.operators(), self.current().committee().retired())
     }
 
-    fn operators_in<'a>(&'a self, epoch: &'a EpochConfig) -> &'a [PublicKey] {
+    pub(crate) fn operators_in<'a>(&'a self, epoch: &'a EpochConfig) -> &'a [PublicKey] {
         match epoch {
             EpochConfig { version: FormatVersion::V1, .. } => &self.founding_operators,
             EpochConfig { operators, .. } => operators,

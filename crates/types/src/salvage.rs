@@ -48,6 +48,10 @@ impl Salvage {
         *self == Self::default()
     }
 
+    pub fn keys(&self, role: Role) -> &[(ValidatorId, PublicKey)] {
+        if role == Role::Validator { &self.validator_keys } else { &self.operator_keys }
+    }
+
     /// Whether its approvers have also approved the `earlier` one, on which their decision builds.
     pub(crate) fn covers(&self, earlier: &Self) -> bool {
         fn has_all<T: PartialEq>(own: &[T], earlier: &[T]) -> bool {

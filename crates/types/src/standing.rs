@@ -117,6 +117,11 @@ impl EpochChain {
         theirs.has_era(self.current().era()) || self.precedence(theirs, decision) != Precedence::Own
     }
 
+    /// Whether `theirs` knows all that this chain does, or has given the rest up.
+    pub fn is_overtaken_by(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> bool {
+        theirs.has_era(self.current().era()) || self.gives_way_to(theirs, decision)
+    }
+
     /// Whether a decision on `base`, which is of the chain `kept`, would [give up a crash epoch](Undone::crash_epoch)
     /// that this chain has come to, and which no recovery has given up yet.
     pub fn is_in_a_crash_epoch_beyond(&self, kept: &Self, base: &Frontier) -> bool {

@@ -110,7 +110,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, from, list, net } => propose(&net.connect()?, &from, &list, &file).await,
         Step::Approve { args, list, own, accept_gap } => {
-            MotionFile::approve_if(args, |motion| check(motion, &list, &own, accept_gap))
+            MotionFile::approve_if(args, |file, _| check(&file.motion, &list, &own, accept_gap))
         }
         Step::Submit { files, list, operator, net } => {
             submit(&net.connect()?, &files, &list, &operator).await

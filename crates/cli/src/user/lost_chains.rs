@@ -1,4 +1,4 @@
-//! What the file of a decision carries of the chains that it gives up.
+//! What the file of a decision carries of the chains that it gives up, and last of the one that it keeps.
 
 use serde::{Deserialize, Serialize};
 use switchyard_types::*;

@@ -70,9 +70,9 @@ pub struct ApproveArgs {
     file: PathBuf,
     #[command(flatten)]
     operator: OperatorOptions,
-    /// The folder with the network's genesis.json
+    /// The folder with the network's genesis.json, and your checkpoint.json if you have one
     #[arg(long, value_name = "DIR", env = "SWITCHYARD_NET")]
-    net: PathBuf,
+    pub net: PathBuf,
 }
 
 impl<M: Business> MotionFile<M> {
@@ -109,13 +109,13 @@ impl<M: Business> MotionFile<M> {
     }
 
     pub fn approve(args: ApproveArgs) -> Result<Report, Failure> {
-        Self::approve_if(args, |_| Ok(()))
+        Self::approve_if(args, |_, _| Ok(()))
     }
 
     /// Signs only if `confirm` passes the motion.
     pub fn approve_if(
         args: ApproveArgs,
-        confirm: impl FnOnce(&M) -> Result<(), Failure>,
+        confirm: impl FnOnce(&Self, &Genesis) -> Result<(), Failure>,
     ) -> Result<Report, Failure> {
         let genesis = read_genesis(&args.net.join(Network::GENESIS_FILE))?;
         let mut file = Self::load(&args.file, &genesis)?;
@@ -134,7 +134,7 @@ impl<M: Business> MotionFile<M> {
         if later.is_none() && *electorate.key_of(member).ok_or_else(retired)? != key.public_key() {
             return Err(Failure::input("usage", format!("that is not the operator key of member {member}")));
         }
-        confirm(&file.motion)?;
+        confirm(&file, &genesis)?;
         let (member, approval) = (later.unwrap_or(member), key.approve(&file.motion, file.generation())?);
         match later {
             Some(_) => file.lost.add((member, approval)),

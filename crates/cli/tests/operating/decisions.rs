@@ -229,23 +229,9 @@ fn a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals()
     let balance = || runtime.block_on(client.account(AccountId(1), None)).map(|read| read.1.balance);
     doomed.pay(500);
     assert_eq!(balance().unwrap(), 1501);
-    let (founded, later) = (EpochChain::new(&client.network().genesis), client.epochs());
 
     undo_keys_of_both_kinds(&mut doomed, &ALL);
     assert_eq!(balance().unwrap(), 1001);
-
-    // Release 0.7.0 reads only the first approval of each member.
-    let is_enough_for_0_7_0 = |validator| {
-        let request = switchyard_api::HandoffsRequest { known_epoch: 1, ..Default::default() };
-        let reply = runtime.block_on(async { client.api(validator).unwrap().get_handoffs(request).await });
-        switchyard_client::decision_in(&reply.unwrap().into_inner()).is_some_and(|mut shown| {
-            shown.approvals.sort_by_key(|(member, _)| *member);
-            shown.approvals.dedup_by_key(|(member, _)| *member);
-            later.has_honest_approver(&shown.motion, &shown.approvals)
-                && founded.has_honest_approver(&shown.motion, &shown.approvals)
-        })
-    };
-    assert!(ALL.map(ValidatorId).into_iter().any(is_enough_for_0_7_0));
 }
 
 #[test]
@@ -662,4 +648,45 @@ fn known_bug_a_second_loss_ignores_an_undone_key_that_only_one_validator_remembe
     doomed.run("upgrade now --to 4 --timeout 120").done();
     doomed.await_height(&doomed.pay(2)["height"]);
     assert!(draft_loss(&mut doomed, "second.json", &[0]).is_array(), "the account is not frozen");
+}
+
+/// The draft is from machines that have forgotten the new key. One member's checkpoint holds it, and so does validator 0's.
+#[test]
+fn a_loss_that_leaves_out_a_known_key_is_neither_approved_nor_sealed() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    replace_operator_key(&doomed, &mut ALL.map(|member| format!("--member {member}")), 3, 1);
+    doomed.run("checkpoint --out later.json").done();
+    doomed.net.processes.kill_all();
+    let path = |doomed: &Doomed, name: &str| doomed.net.folder.path(name);
+    let pin = |doomed: &Doomed| fs::copy(path(doomed, "later.json"), path(doomed, "checkpoint.json")).unwrap();
+    let unpin = |doomed: &Doomed| fs::remove_file(path(doomed, "checkpoint.json")).unwrap();
+    for (its, file) in ALL.iter().flat_map(|its| [(its, "epochs"), (its, "orders")]) {
+        fs::remove_file(path(&doomed, &format!("validator-{its}/{file}"))).ok();
+    }
+    pin(&doomed);
+    doomed.restore(&[0]);
+    await_stall_from(&doomed.net.folder, &[0], &json!(1));
+    doomed.net.processes.pause(ValidatorId(0));
+    unpin(&doomed);
+    doomed.restore(&[1, 2, 3]);
+    await_stall_from(&doomed.net.folder, &[1, 2, 3], &json!(1));
+    let propose = "recover propose stale.json --accept-loss --next-account 100 --without 0";
+    assert_eq!(doomed.run(propose).done()["undone"]["operator_keys"], json!([]));
+
+    pin(&doomed);
+    let refused = doomed.run("recover approve stale.json --accept-risk --member 0");
+    refused.fails(1, "bring back a replaced operator key of member 3");
+    unpin(&doomed);
+    approve(&doomed.net.folder, "recover approve stale.json");
+    doomed.net.processes.resume(ValidatorId(0));
+    let stale = approved(&doomed, "stale.json");
+    let answer = runtime.block_on(doomed.client(&runtime).recover(ValidatorId(0), &stale));
+    assert!(answer.is_err_and(|error| error.to_string().contains("replaced operator key of member 3")));
+
+    pin(&doomed);
+    doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
+    approve(&doomed.net.folder, "recover approve decision.json");
+    doomed.run("recover submit decision.json").done();
+    doomed.run("account freeze 7 --member 3").fails(1, "");
+    doomed.run("account freeze 7 --member 3 --key op3.key").done();
 }

@@ -39,6 +39,8 @@ pub struct Context {
     pub blocks: BlockCache,
     /// The chain that clients have proved with their decisions to recover.
     pub shown_epochs: Mutex<Option<EpochChain>>,
+    /// The validator's own, as far as a decision has needed them.
+    pub held_epochs: Mutex<Option<EpochChain>>,
 }
 
 impl Context {
@@ -61,6 +63,7 @@ impl Context {
             blocks: BlockCache::default(),
             threads,
             shown_epochs: Mutex::default(),
+            held_epochs: Mutex::default(),
             config,
             sources,
             freshness,

@@ -1,4 +1,4 @@
-//! Takes the members' decision to recover to the engine, which judges it against this validator's own seals.
+//! Takes the members' decision to recover to the engine, if it is approved and covers all that this validator remembers.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -14,56 +14,47 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     let approved: Approved<Decision> = borsh::from_slice(&request.decision).map_err(malformed)?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);
     let height = context.view.height();
-    let mut approvals = approved.approvals.clone();
-    if !request.later_approvals.is_empty() {
-        approvals.extend(
-            borsh::from_slice::<Vec<(ValidatorId, Signature)>>(&request.later_approvals)
-                .map_err(malformed)?,
-        );
-    }
+    let later: Vec<(ValidatorId, Signature)> = match &request.later_approvals[..] {
+        [] => Vec::new(),
+        bytes => borsh::from_slice(bytes).map_err(malformed)?,
+    };
+    let memory = &context.sources.memory;
     // It keeps a decision that it finds approved.
-    let verify = |handoffs: &Handoffs| {
-        let electorate = handoffs.electorate(&context.sources.genesis);
-        let verified = approved.clone().into_verified(Generation::first(&context.network), &electorate);
-        match verified.map_err(|error| error.to_string())? {
-            decision if context.sources.memory.knows_keys_against(handoffs, &decision, &approvals) => {
-                Err("its approvers' operator keys have been replaced, and too few later keys approve it"
-                    .into())
-            }
-            decision => {
-                // A checker that knows only the later keys needs their approvals to go back.
-                let (memory, mut kept) =
-                    (&context.sources.memory, approved.with_approvals(&approvals, &electorate));
-                let remembered = memory.epochs();
-                let newest =
-                    remembered.iter().chain(memory.checkpoint()).max_by_key(|its| its.current().epoch);
-                if let Some(newest) = newest.filter(|_| !request.later_approvals.is_empty()) {
-                    newest.put_approvals_first(&mut kept);
-                }
-                memory.note_decision(kept);
-                Ok::<_, String>(decision)
-            }
-        }
+    let verify = |held: &EpochChain, kept: &EpochChain| {
+        let decision = memory.with_knowledge(held, |knowledge| {
+            let unapproved = |error| (Cause::Unauthorised, format!("the decision is not approved: {error}"));
+            let decision = approved.verify(kept, &knowledge, &later).map_err(unapproved)?;
+            let refused = |objection| (Cause::Conflict, format!("the decision is refused: {objection}"));
+            decision.judge(&knowledge).map(|()| decision).map_err(refused)
+        })?;
+        let approvals = [&approved.approvals[..], &later].concat();
+        memory.note_decision(approved.with_approvals(&approvals, &kept.electorate()));
+        Ok::<_, (Cause, String)>(decision)
     };
     // A decision whose base has changed the members goes on to end the next epoch too, on the approvals that it had before.
     // Those also serve a validator that has seen the recovery restore newer operator keys.
-    let decision = verify(&handoffs).or_else(|error| match handoffs.last() {
-        Some(last)
-            if [last.header.hash(), last.header.parent].contains(&base.block)
-                && last.header.epoch == *epoch =>
-        {
-            let mut before = Handoffs::default();
-            before.extend(handoffs.between(EpochNumber(1), *epoch).to_vec());
-            verify(&before)
-        }
-        _ => Err(error),
+    let held = held_chain(context, &handoffs)?;
+    let has_ended_it = handoffs.last().is_some_and(|Handoff { header: last, .. }| {
+        [last.hash(), last.parent].contains(&base.block) && last.epoch == *epoch
     });
+    let mut decision = verify(&held, &held);
+    if has_ended_it {
+        decision = decision.or_else(|_| verify(&held, &held.before(*epoch)));
+    }
+    let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
+    let mut shown = None;
+    if own.is_some()
+        && let Some(chain) = shown_before(context, *epoch, &request.handoffs)?
+        && let Ok(verified) = verify(&chain, &chain)
+    {
+        shown = Some(chain);
+        if handoffs.epoch() < *epoch {
+            decision = Ok(verified);
+        }
+    }
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| (context.sources.engine)(Input::Decision(decision.into())));
-    let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
     if let Some(&(_, start)) = own {
-        let shown =
-            shown_before(context, *epoch, &request.handoffs)?.filter(|its| verify(its.handoffs()).is_ok());
         let is_approved = taken.is_ok() || shown.is_some();
         let kept = shown.filter(|_| approved.motion.accepts_loss && handoffs.epoch() < *epoch).map(Box::new);
         (context.sources.engine)(Input::Summoned { start, is_approved, kept });
@@ -74,9 +65,15 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     if height > base.height {
         return Err(context.refusal(Cause::Conflict, "this validator holds a higher certificate"));
     }
-    let unapproved =
-        |error| context.refusal(Cause::Unauthorised, format!("the decision is not approved: {error}"));
-    taken.map(|()| RecoverReply {}).map_err(unapproved)
+    taken.map(|()| RecoverReply {}).map_err(|(cause, detail)| context.refusal(cause, detail))
+}
+
+/// The chain of this validator's own `handoffs`. Anybody can send a decision, so each handoff is checked only once.
+fn held_chain(context: &Context, handoffs: &Handoffs) -> Result<EpochChain, Refusal> {
+    let mut held = context.held_epochs.lock();
+    let held = held.get_or_insert_with(|| EpochChain::new(&context.sources.genesis));
+    *held = held.branch(handoffs).map_err(|error| context.refusal(Cause::Behind, error.to_string()))?;
+    Ok(held.clone())
 }
 
 /// A new machine knows only the founding keys, and will not catch up without an approved decision. So the client proves the

@@ -77,25 +77,11 @@ impl Memory {
         self.checkpoint.as_ref()
     }
 
-    /// Whether this validator knows of later operator keys than those after `handoffs`, and too few of them are among the
-    /// `approvals`. Thieves of the earlier keys may then have made the `decision`.
-    pub fn knows_keys_against(
-        &self,
-        handoffs: &[Handoff],
-        decision: &Decision,
-        approvals: &[(ValidatorId, Signature)],
-    ) -> bool {
-        let recovery = handoffs.iter().rfind(|handoff| handoff.recovery().is_some());
-        let carried_out = recovery.and_then(|its| self.decision(its.certificate.statement.slot.round));
-        let epoch = handoffs.last().map_or(EpochNumber(1), |last| last.header.epoch.next());
-        let is_later = |known: &EpochChain| {
-            !known
-                .branch(handoffs)
-                .is_ok_and(|its| known.is_reached_by(&its.before(epoch), carried_out.as_ref()))
-        };
-        let remembered = self.epochs();
-        let mut known = remembered.iter().chain(&self.checkpoint);
-        known.any(|known| !known.has_honest_approver(decision, approvals) && is_later(known))
+    /// Gives `ask` what this validator knows beside the chain that it `held`.
+    pub fn with_knowledge<T>(&self, held: &EpochChain, ask: impl FnOnce(Knowledge) -> T) -> T {
+        let (remembered, carried_out) = (self.epochs(), self.decision_for(held.handoffs()));
+        let known = remembered.iter().chain(&self.checkpoint).collect();
+        ask(Knowledge { held, carried_out: carried_out.as_ref(), known, progress: None })
     }
 
     /// The furthest that this validator has been on the chain with the latest recovery.

@@ -23,7 +23,7 @@ pub struct Answer {
     /// That of its checkpoint, or else the one that it holds.
     pinned: EpochChain,
     pub accounts: u32,
-    decision: Option<Approved<Decision>>,
+    pub decision: Option<Approved<Decision>>,
     remembered_decision: Option<Approved<Decision>>,
 }
 
@@ -168,6 +168,11 @@ pub async fn pin_sealed(
 impl Answer {
     fn chains(&self) -> [(&EpochChain, &Option<Approved<Decision>>); 3] {
         [(&self.chain, &self.decision), (&self.remembered, &self.remembered_decision), (&self.pinned, &None)]
+    }
+
+    /// What it will judge a decision by.
+    pub fn memories(&self) -> [(ValidatorId, EpochChain); 2] {
+        [&self.remembered, &self.pinned].map(|chain| (self.view.validator, chain.clone()))
     }
 
     fn has_parted_from(&self, other: &Self) -> bool {

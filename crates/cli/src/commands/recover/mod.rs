@@ -8,6 +8,7 @@
 //! The validators check the approvals, and seal one empty block that ends the epoch. A validator refuses a decision that
 //! leaves out a block which it has sealed or knows to be certified.
 
+mod approval;
 mod chains;
 mod findings;
 mod kept;
@@ -17,7 +18,6 @@ mod outside;
 mod standstill;
 mod summonses;
 
-use std::io::{IsTerminal, stderr, stdin};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -191,29 +191,6 @@ impl Business for Decision {
     }
 }
 
-/// Tells a member what it risks, and has it take that risk in so many words.
-fn confirm(decision: &Decision, accepts_risk: bool) -> Result<(), Failure> {
-    note!("You are about to approve the motion to {}.", decision.describe());
-    if decision.accepts_loss {
-        // An approver may be offline, and so cannot know whether the validators bear that number out.
-        let next = decision.undone.next_account;
-        note!("numbers     approve only if every account number that you were ever given is below {next}");
-    }
-    if accepts_risk || !(decision.accepts_loss || decision.trusts_answers) {
-        return Ok(());
-    }
-    if !(stdin().is_terminal() && stderr().is_terminal()) {
-        let message = "nothing was signed: the decision may undo payments that have receipts, and there is no terminal to \
-                       ask at. `recover show` says how great that risk is. Give --accept-risk to take it";
-        return Err(Failure::input("usage", message));
-    }
-    note!("`recover show` says how great that risk is. Type yes to take it:");
-    match stdin().lines().next() {
-        Some(Ok(answer)) if answer.trim().eq_ignore_ascii_case("yes") => Ok(()),
-        _ => Err(Failure::refused(Outcome::NotApproved.name(), "nothing was signed")),
-    }
-}
-
 /// A line for each thing beside payments that the decision takes back, with no line break after the last.
 fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
     let Undone { next_account, generations, validator_keys, operator_keys, protocol, switch, .. } = undone;
@@ -299,7 +276,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 findings.require_numbers_known(&decision)?;
             }
             let found = asking.with_holds(&client, findings.report(&decision), &findings, &decision).await;
-            let lost = LostChains::new(findings.chains_to_show(&decision));
+            let lost = LostChains::new(findings.chains_to_show());
             let report = MotionFile::draft(
                 &client,
                 decision,
@@ -326,9 +303,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 asking.with_holds(&client, findings.report(&file.motion), &findings, &file.motion).await;
             Ok(file.report(opening, genesis).followed_by(found))
         }
-        Step::Approve { approval, accept_risk } => {
-            MotionFile::approve_if(approval, |decision| confirm(decision, accept_risk))
-        }
+        Step::Approve { approval, accept_risk } => approval::run(approval, accept_risk),
         Step::Submit { checkpoint, copies: Copies { files, asking } } => {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;

@@ -48,13 +48,9 @@ fn validators_refuse_it_without_the_sets(folder: &Folder, file: &str) {
     Runtime::new().unwrap().block_on(async {
         let client = Client::new(network, Options::default()).unwrap();
         for validator in (0..4).map(ValidatorId) {
-            client.recover(validator, &approved).await.unwrap();
+            let refusal = client.recover(validator, &approved).await.unwrap_err().to_string();
+            assert!(refusal.contains("undoes a known change of members"), "{refusal}");
         }
-    });
-    eventually(|| {
-        (0..4).all(|validator| {
-            folder.read(&format!("validator-{validator}/log")).contains("undoes a change of members")
-        })
     });
 }
 

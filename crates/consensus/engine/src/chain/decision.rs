@@ -1,4 +1,4 @@
-//! Whether this validator may seal the end of the epoch that the members have decided on.
+//! What this validator's blocks and seals say of the members' decision, for [`Decision::judge`].
 //!
 //! It refuses a decision that would drop a block which it knows to be certified, or has itself sealed, and
 //! after sealing one it seals nothing else of the protocol's. So the decision's certificate and a rival's
@@ -9,32 +9,6 @@ use switchyard_types::*;
 use super::Chain;
 use crate::Turn;
 use crate::mempool::pool::Pool;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Objection {
-    #[error("it was drafted without this start of the validator")]
-    OtherStart,
-    #[error("it ends another epoch than this validator's")]
-    OtherEpoch,
-    #[error("this validator holds a higher certificate, for block {height}")]
-    HigherCertificate { height: Height },
-    #[error("this validator has sealed block {height}, which it leaves out")]
-    HigherSeal { height: Height },
-    #[error("its proposal does not lead to the block that it names")]
-    OtherBlock,
-    #[error("this validator knows of a recovery that it does not take into account")]
-    LaterRecovery,
-    #[error("it does not say that it gives up the crash epoch which this validator remembers")]
-    CrashEpoch,
-    #[error("it does not say that it undoes a change of members which this validator remembers")]
-    OtherMembers,
-    #[error("it would undo the activation of version {version}, which this validator remembers")]
-    LowerVersion { version: FormatVersion },
-    #[error(
-        "it builds on an earlier decision which undoes more, so that one's drafter must propose the next"
-    )]
-    GreaterLoss,
-}
 
 impl Chain {
     /// `seal` is the highest that this validator has given in this epoch.
@@ -87,47 +61,37 @@ impl Chain {
     }
 
     /// Has the decision's proposal executed, after whatever it builds on has been fetched.
-    pub fn take_decision(
-        &mut self,
-        now: Time,
-        decision: &Decision,
-        pool: &mut Pool,
-    ) -> Result<(), Objection> {
-        let (base, anchor, closing) = (decision.base, &self.tree.anchor, decision.proposal());
-        if decision.epoch != self.position().epoch {
-            return Err(Objection::OtherEpoch);
-        }
-        if base.sequence <= anchor.sequence && base.proposal != anchor.id {
-            return Err(Objection::HigherCertificate { height: self.tip.height });
-        }
-        self.decision = Some((closing.id(), base));
+    pub fn take_decision(&mut self, now: Time, decision: Decision, pool: &mut Pool) {
+        let closing = decision.proposal();
+        self.decision = Some((closing.id(), decision.into()));
         self.want(now, closing.id(), closing.sequence, ValidatorSet::default());
         self.accept(now, closing, pool);
-        Ok(())
     }
 
     pub fn is_deciding(&self) -> bool {
         self.decision.is_some()
     }
 
-    /// The verdict on the decision once its proposal is executed: that proposal, with the round to seal it in.
-    /// Nobody has proved the base's round, so no seal is given up for it. A fork that the protocol has abandoned
-    /// has too few sealers to hold a decision up.
-    pub fn judge_decision(&mut self, own: Frontier) -> Option<Result<(ProposalId, Round), Objection>> {
-        let (closing, base) = self.decision?;
-        let round = self.tree.get(closing).filter(|node| node.executed.is_some())?.proposal.round;
-        self.decision = None;
+    pub fn progress(&self, base: Option<Base>) -> Progress {
+        Progress { epoch: self.position().epoch, certified: self.frontier(None), base }
+    }
+
+    /// The decision once its proposal is executed, and what it builds on. Nobody has proved the base's round, so no seal is
+    /// given up for it. A fork that the protocol has abandoned has too few sealers to hold a decision up.
+    pub fn executed_decision(&mut self, own: Frontier) -> Option<(Box<Decision>, Base)> {
+        let (closing, decision) = self
+            .decision
+            .take_if(|(closing, _)| self.tree.get(*closing).is_some_and(|node| node.executed.is_some()))?;
         // Two decisions on one base make the same block.
         let is_same =
             own.round.is_decided() && self.newest_after(closing).is_some_and(|last| last.hash() == own.block);
         let is_kept =
             is_same || own.proposal == self.tree.anchor.id || self.tree.descends(closing, own.proposal);
-        let newest = self.newest_after(base.proposal).map(|newest| (newest.height, newest.hash()));
-        Some(match () {
-            _ if newest != Some((base.height, base.block)) => Err(Objection::OtherBlock),
-            _ if !is_kept => Err(Objection::HigherSeal { height: own.height }),
-            _ => Ok((closing, round)),
-        })
+        let newest = self.newest_after(decision.base.proposal)?;
+        // Those that it does not cover were never executed.
+        let losses = Vec::new();
+        let seal_left_out = (!is_kept).then_some(own.height);
+        Some((decision, Base { newest: (newest.height, newest.hash()), losses, seal_left_out }))
     }
 
     /// Says once why a decision cannot be judged, if it builds on this `smuggled` proposal.
@@ -144,15 +108,13 @@ impl Chain {
     /// word can put it under a decision's base, so its loss must take no more than the members have approved.
     pub(super) fn is_smuggled(&self, proposal: &Proposal) -> bool {
         let is_certified = self.tree.wants.get(&proposal.id()).is_some_and(|want| want.is_final());
+        let decision = self.decision.as_ref();
         let is_decided =
-            self.decision.is_some_and(|(closing, base)| [closing, base.proposal].contains(&proposal.id()));
+            decision.is_some_and(|(closing, its)| [*closing, its.base.proposal].contains(&proposal.id()));
         let has_decided_child =
             || self.tree.child_of(proposal.id()).is_some_and(|child| child.proposal.round.is_decided());
         let is_approved = |loss: Loss| {
-            self.decision.is_some_and(|(closing, _)| {
-                let approved = self.tree.get(closing).and_then(|node| node.proposal.loss());
-                closing == proposal.id() || approved.is_some_and(|approved| approved.covers(&loss))
-            })
+            decision.is_some_and(|(closing, its)| *closing == proposal.id() || its.may_build_on(&loss))
         };
         proposal.round.is_decided()
             && !(is_certified

@@ -14,7 +14,6 @@ use std::sync::Arc;
 use switchyard_types::*;
 
 use self::certificates::{Certificates, gives_up};
-pub use self::decision::Objection;
 pub use self::seals::Sealed;
 use self::seals::Seals;
 use self::tree::{Backing, Node, Stage, Tree};
@@ -46,8 +45,8 @@ pub struct Chain {
     backlog: usize,
     /// Some ready proposal may wait for the backlog to end, since it is on another fork.
     has_postponed: bool,
-    /// The proposal of a decision that has yet to be judged, and what it builds on.
-    decision: Option<(ProposalId, Frontier)>,
+    /// The proposal of a decision that has yet to be judged, with that decision.
+    decision: Option<(ProposalId, Box<Decision>)>,
     /// The proposal of the last decision whose base the log has objected to.
     objected: Option<ProposalId>,
     /// The commit that begins an era, and its ticket, until it is on disk. Members may lie, leave or drop their keys
@@ -213,7 +212,7 @@ impl Chain {
     fn shed_forks(&mut self, pool: &mut Pool) {
         let is_crash_epoch = self.epochs.current().config.model == FaultModel::Crash;
         let sealed = self.sealed().iter().filter(|_| is_crash_epoch).map(|(id, _)| *id);
-        let precious: Vec<_> = sealed.chain(self.decision.map(|(closing, _)| closing)).collect();
+        let precious: Vec<_> = sealed.chain(self.decision.as_ref().map(|(closing, _)| *closing)).collect();
         if self.tree.shed(precious.into_iter(), pool) {
             self.seals.forget_settled(&self.tree);
             // One that comes back must be executed again.

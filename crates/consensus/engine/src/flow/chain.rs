@@ -214,6 +214,7 @@ impl Core {
         tracing::info!(epoch = %epoch.config.number, version = %epoch.version, protocol = epoch.config.protocol, height = %epoch.first_height, "new epoch");
         let ended = std::mem::replace(&mut self.epoch, EpochState::new(epoch.committee()));
         self.lineages.start_epoch(&self.chain.epochs);
+        self.heed_own_seal();
         self.guard.start_epoch();
         self.outbox.start_epoch();
         self.fetcher.committed(self.now, true);

@@ -16,7 +16,7 @@ const INQUIRY_REPEAT: std::time::Duration = ms(5000);
 
 #[derive(Default)]
 pub struct Newcomer {
-    checkpoint: Option<EpochChain>,
+    pub(super) checkpoint: Option<EpochChain>,
     /// For each peer, the epoch up to which its handoffs are known, and when to ask for more.
     inquiries: Map<ValidatorId, (EpochNumber, Time)>,
     /// Rule 4 holds even after one chain's validators have fallen silent, since those may be the honest ones.

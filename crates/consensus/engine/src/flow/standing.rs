@@ -1,7 +1,6 @@
 //! Keeps this validator on the chain that stands: whom it follows, and when it halts.
 
 use super::*;
-use crate::chain::Objection;
 use crate::sync::lineage::has_parted;
 use crate::wire::{Heartbeat, Position, Request};
 
@@ -138,31 +137,20 @@ impl Core {
             && !self.recovery.stands_still()
     }
 
-    /// A decision must own up to what this validator knows that it gives up: a recovery, or a crash epoch.
-    pub(super) fn weigh_decision(&mut self, decision: &Decision) -> Result<(), Objection> {
-        let own = &self.chain.epochs;
-        if self
-            .lineages
-            .lacked()
-            .is_some_and(|newest| !(decision.accepts_loss && decision.comes_after(newest)))
-        {
-            return Err(Objection::LaterRecovery);
+    /// Judges a `decision` by all that this validator knows. If it owns up to the chains that it gives up, the validator may
+    /// leave those, even if it is not the one to seal it.
+    pub(super) fn weigh_decision(&mut self, decision: &Decision, base: Option<Base>) -> Result<(), Objection> {
+        let held = &self.chain.epochs;
+        // These two are as they were at the start, so a recovery that it has committed since then has dealt with them.
+        let earlier = self.lineages.remembered.iter().chain(&self.newcomer.checkpoint);
+        let earlier = earlier.filter(|its| !its.has_missed_a_recovery_of(held));
+        let known = earlier.chain(self.lineages.lacked()).collect();
+        let progress = Some(self.chain.progress(base));
+        let verdict = decision.judge(&Knowledge { held, carried_out: None, known, progress });
+        if let Ok(()) | Err(Objection::Behind | Objection::HigherCertificate { .. }) = verdict {
+            self.lineages.take_decision(decision);
+            self.recovery.take_decision(decision);
         }
-        let is_left = |recorded: &EpochChain| recorded.is_in_a_crash_epoch_beyond(own, &decision.base);
-        if !decision.undone.crash_epoch && self.lineages.remembered.as_ref().is_some_and(is_left) {
-            return Err(Objection::CrashEpoch);
-        }
-        let activated =
-            self.lineages.remembered.as_ref().and_then(|its| its.version_beyond(own, &decision.base));
-        if let Some(version) = activated.filter(|_| activated > decision.undone.version) {
-            return Err(Objection::LowerVersion { version });
-        }
-        let mut sets =
-            self.lineages.remembered.iter().flat_map(|its| its.member_sets_beyond(own, &decision.base));
-        if sets.any(|set| !decision.undone.member_sets.contains(&set)) {
-            return Err(Objection::OtherMembers);
-        }
-        self.lineages.take_decision(decision);
-        Ok(())
+        verdict
     }
 }

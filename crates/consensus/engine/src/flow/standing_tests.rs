@@ -4,7 +4,6 @@ use switchyard_types::Recovery;
 
 use super::batches_tests::{KEYS, laggard};
 use super::*;
-use crate::chain::Objection;
 use crate::wire::{Heartbeat, Lineage, Offer, Position};
 
 const PEERS: [ValidatorId; 3] = [ValidatorId(1), ValidatorId(2), ValidatorId(3)];
@@ -133,9 +132,9 @@ fn a_laggard_takes_no_certificate_that_a_recovery_which_it_remembers_gave_up() {
     assert_eq!(wanted(&core), []);
 
     for unaware in [decision(&core, &[], true), decision(&core, &[&standing], false)] {
-        assert_eq!(core.weigh_decision(&unaware), Err(Objection::LaterRecovery));
+        assert_eq!(core.weigh_decision(&unaware, None), Err(Objection::LaterRecovery));
     }
-    core.weigh_decision(&decision(&core, &[&standing], true)).unwrap();
+    core.weigh_decision(&decision(&core, &[&standing], true), None).unwrap();
     push(&mut core, Vec::new(), given_up.clone());
     assert_eq!(wanted(&core), [given_up.statement.subject]);
 }
@@ -209,9 +208,9 @@ fn a_validator_that_remembers_a_crash_epoch_seals_only_a_decision_that_says_it_g
     let pilot = handoff(&core, Round(0), 1, FaultModel::Crash, None);
     core.on_remembered(core.chain.epochs.branch(&[pilot]).unwrap());
     let mut decision = decision(&core, &[], true);
-    assert_eq!(core.weigh_decision(&decision), Err(Objection::CrashEpoch));
+    assert_eq!(core.weigh_decision(&decision, None), Err(Objection::CrashEpoch));
     decision.undone.crash_epoch = true;
-    assert_eq!(core.weigh_decision(&decision), Ok(()));
+    assert_eq!(core.weigh_decision(&decision, None), Ok(()));
 }
 
 #[test]

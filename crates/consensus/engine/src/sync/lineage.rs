@@ -145,9 +145,9 @@ impl Lineages {
         self.later.is_some()
     }
 
-    /// The newest recovery of the later chain.
-    pub fn lacked(&self) -> Option<RecoveryId> {
-        self.later.as_ref()?.newest_recovery()
+    /// The later chain.
+    pub fn lacked(&self) -> Option<&EpochChain> {
+        self.later.as_ref()
     }
 
     pub fn take_decision(&mut self, decision: &Decision) {

@@ -180,6 +180,12 @@ impl Recovery {
         self.is_summoned |= start == self.id && is_approved;
     }
 
+    /// From now on only a later draft names it, as after a restart.
+    pub fn take_new_name(&mut self) {
+        self.id = start_id(u128::from_le_bytes(*self.id.0.first_chunk().expect("a digest has 32 bytes")));
+        self.readmitting.clear();
+    }
+
     pub fn is_named_by(&self, decision: &Decision) -> bool {
         decision.starts.contains(&(self.start.validator, self.id))
     }

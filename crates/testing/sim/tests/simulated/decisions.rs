@@ -290,6 +290,36 @@ fn a_decision_readmits_a_validator_that_has_seen_it_certified_first() {
     });
 }
 
+/// Two losses on one base make two blocks. Machine 0 seals one, and is given the other before or after that is certified.
+#[test]
+fn a_process_that_has_sealed_a_decision_is_readmitted_by_no_rival() {
+    for is_given_early in [true, false] {
+        run(Setup::new("pbft", 4), |cluster| {
+            let everyone = cluster.everyone();
+            cluster.witness.presumes_liars = false;
+            lose_disks(cluster, &[0, 1, 2]);
+            let draft = decide(cluster, &everyone).into_inner();
+            let [rival, sealed] = [0, 4].map(|next_member| {
+                let undone = Undone { next_member, ..Undone::default() };
+                approve(cluster, Decision { accepts_loss: true, undone, ..draft.clone() })
+            });
+            cluster.impose(Rule::one_way(&[0], &everyone, Effect::Lose).only(&[Topic::Batch]));
+            deliver(cluster, &sealed, &[0]);
+            cluster.run_for(seconds(1));
+            assert_eq!(cluster.status(0).unwrap().frontier.round, sealed.round());
+            deliver(cluster, &rival, if is_given_early { &everyone } else { &everyone[1..] });
+            cluster
+                .expect("the epoch ends", SOON, |cluster| cluster.status(0).unwrap().epoch == EpochNumber(2));
+            deliver(cluster, &rival, &[0]);
+            cluster.run_for(seconds(1));
+            assert!(!cluster.is_voting(0), "it votes on the rival's chain");
+            // A quorum that votes without it shows that its seal will never count.
+            cluster.heal_network();
+            cluster.expect_voting(&everyone, seconds(15));
+        });
+    }
+}
+
 #[test]
 fn a_validator_whose_decision_comes_late_does_not_rejoin_beside_it() {
     run(Setup::new("pbft", 4), |cluster| {

@@ -7,6 +7,7 @@ mod soundness;
 #[cfg(test)]
 mod tests;
 mod undone;
+mod verdicts;
 
 use std::collections::BTreeSet;
 
@@ -43,8 +44,12 @@ pub struct Findings {
     disputed: Vec<ValidatorId>,
     /// Chains of epochs that are proved, and whose blocks no validator holds. The furthest is the last.
     lost: Vec<EpochChain>,
-    /// The newest that each validator remembers.
-    eras_remembered: Vec<Era>,
+    /// The chains in each validator's file `epochs` and in its checkpoint.
+    memories: Vec<(ValidatorId, EpochChain)>,
+    /// The folder's.
+    checkpoint: Option<EpochChain>,
+    /// The decision that the holder shows for its newest recovery.
+    carried_out: Option<Approved<Decision>>,
     /// The most accounts that each validator has known of, the highest first.
     accounts: Vec<u32>,
     /// The fault models under which so many remember their chains that an honest one of them was in every quorum, also on
@@ -69,7 +74,7 @@ impl Findings {
         let those = |place| {
             answers.iter().zip(&places).filter(move |(_, its)| **its == place).map(|(answer, _)| answer)
         };
-        for Answer { view: View { validator: holder, engine, .. }, chain, .. } in those(Place::Standing) {
+        for Answer { view: View { validator: holder, engine, .. }, chain, decision, .. } in those(Place::Standing) {
             let Some((certified, certificate)) = chains::header(asker, (*holder, chain), engine.height).await
             else {
                 continue;
@@ -113,7 +118,9 @@ impl Findings {
                 disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
                 strays: strays.into_iter().collect(),
                 lost: chains::lost((&epochs, epoch), known.into_iter()),
-                eras_remembered: answers.iter().map(|answer| answer.remembered.current().era()).collect(),
+                memories: answers.iter().flat_map(Answer::memories).collect(),
+                checkpoint: checkpoint.cloned(),
+                carried_out: decision.clone(),
                 epochs,
                 accounts,
                 past_remembered_under,
@@ -146,6 +153,12 @@ impl Findings {
 
     fn those(&self, condition: impl Fn(&View) -> bool) -> Vec<ValidatorId> {
         self.views.iter().filter(|view| condition(view)).map(|view| view.validator).collect()
+    }
+
+    /// How many validators have come as far as the `lost` chain, by their files or their checkpoints.
+    fn witnesses_of(&self, lost: &EpochChain) -> usize {
+        let witnesses = self.memories.iter().filter(|(_, its)| its.has_era(lost.current().era()));
+        witnesses.map(|(validator, _)| *validator).collect::<ValidatorSet>().len()
     }
 
     /// How far the validator has come, unless the highest certificate has overtaken that.

@@ -48,24 +48,14 @@ impl Findings {
     fn newest_lost(&self) -> Option<&EpochChain> {
         let credible = || self.lost.iter().filter(|lost| self.epochs.is_reached_by(lost, None));
         credible().max_by_key(|lost| {
-            let witnesses = self.eras_remembered.iter().filter(|era| lost.has_era(**era)).count();
-            (credible().all(|other| other.is_reached_by(lost, None)), witnesses)
+            (credible().all(|other| other.is_reached_by(lost, None)), self.witnesses_of(lost))
         })
     }
 
     /// A quorum must vote after the recovery. So a validator that the quorum needs keeps its seat, and the key that it runs with.
     fn keep_seats_of(&self, lost: &EpochChain, base: Frontier, salvage: &mut Salvage) {
         let (members, model) = (self.signers.committee(), self.model_after(base));
-        // A chain that has seen every change of this one can only have gone back to an earlier key on purpose.
-        let missed = self.epochs.handoffs().iter().filter(|_| !lost.has_every_era_of(&self.epochs));
-        let earlier = Vec::from_iter(missed.map(|its| self.epochs.before(its.header.epoch)));
-        let newer = |keys: fn(&EpochChain) -> &[PublicKey]| {
-            let pairs = members.validators().filter_map(|its| Some((its, *keys(lost).get(its.index())?)));
-            let is_old = |key| earlier.iter().chain([&self.epochs]).any(|its| keys(its).contains(&key));
-            Vec::from_iter(pairs.filter(|(_, key)| *key != Account::RETIRED.key && !is_old(*key)))
-        };
-        salvage.operator_keys = newer(EpochChain::operators);
-        salvage.validator_keys = newer(|epochs| &epochs.current().keys);
+        [salvage.validator_keys, salvage.operator_keys] = Role::BOTH.map(|role| self.newest_keys(lost, role));
 
         let unlisted = self.unlisted();
         let sealers = self.those(|view| !unlisted.contains(&view.validator) && !view.engine.stands_still);
@@ -89,6 +79,25 @@ impl Findings {
             }
         }
         salvage.leavers = self.leavers_spared(leavers, voters, model);
+    }
+
+    /// The keys that the `newest` of the lost chains has given, and those that it has missed and an honest member knows.
+    fn newest_keys(&self, newest: &EpochChain, role: Role) -> Vec<(ValidatorId, PublicKey)> {
+        let mut keys = BTreeMap::from_iter(newest.keys_beyond(&self.epochs, role));
+        for rival in self.rivals_of(newest) {
+            for (member, key) in rival.keys_beyond(&self.epochs, role) {
+                keys.entry(member).or_insert(key);
+            }
+        }
+        keys.into_iter().collect()
+    }
+
+    /// The lost chains that the `newest` has not overtaken, and that the checkpoint or more validators than can lie show.
+    fn rivals_of<'a>(&'a self, newest: &'a EpochChain) -> impl Iterator<Item = &'a EpochChain> {
+        self.lost.iter().filter(move |its| {
+            let is_pinned = self.checkpoint.as_ref().is_some_and(|own| own.has_era(its.current().era()));
+            !its.is_overtaken_by(newest, None) && (is_pinned || self.witnesses_of(its) > self.liars())
+        })
     }
 
     /// Those whose retirements have receipts, but came too late for the last handoff of the `lost` chain.

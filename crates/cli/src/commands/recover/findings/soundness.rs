@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use switchyard_node::survey::View;
 use switchyard_types::*;
 
+use super::verdicts::{code_of, refusal};
 use super::{Findings, list, sealed_headers};
 use crate::failure::Failure;
 
@@ -12,8 +13,27 @@ impl Findings {
     /// Refuses a decision that is needless, would drop a block, or could not end the stall.
     pub fn require_sound(&self, decision: &Decision) -> Result<(), Failure> {
         self.require_one_stalled_chain()?;
+        self.require_no_objection(decision)?;
         self.require_all_kept(decision)?;
-        self.require_enough_validators(decision)
+        self.require_enough_validators(decision)?;
+        self.require_enough_sealers(decision)
+    }
+
+    /// Liars may object to anything, so only the want of a quorum counts against the decision.
+    fn require_enough_sealers(&self, decision: &Decision) -> Result<(), Failure> {
+        let (mut objections, named) = (self.objections(decision), self.readmitted_by(decision));
+        objections.retain(|(validator, _)| named.contains(validator));
+        let is_enough = named.len() - objections.len() >= self.sealers_needed(decision.base);
+        let Some(&(_, first)) = objections.first().filter(|_| !is_enough) else { return Ok(()) };
+        self.require_loss_accepted_for(first, decision)?;
+        let mut message = "too few validators would seal it. See \"If a command refuses\" in \
+                           docs/operations/recovering.md"
+            .to_owned();
+        for (validator, objection) in &objections {
+            message += &format!("\nvalidator {validator}: {objection}");
+        }
+        let validators = Vec::from_iter(objections.iter().map(|(validator, _)| *validator));
+        Err(Failure::refused(code_of(first), message).with("validators", validators))
     }
 
     fn require_one_stalled_chain(&self) -> Result<(), Failure> {
@@ -43,6 +63,7 @@ impl Findings {
         }
     }
 
+    /// Validators that have forgotten a block or a recovery would seal a decision that leaves it out, so one witness is enough.
     fn require_all_kept(&self, decision: &Decision) -> Result<(), Failure> {
         let (height, base) = (self.certified.height, decision.base);
         // Once the decision is under way, its own proposal is the furthest.
@@ -53,17 +74,8 @@ impl Findings {
             self.frontier_of(view).is_some_and(is_left_out) || displaced.contains(&view.validator)
         });
         let mut recoveries = self.lost.iter().chain([&self.epochs]).filter_map(EpochChain::newest_recovery);
-        if decision.epoch != self.signers.epoch
-            || base.height < height
-            || base.height == height && base.block != self.certified.hash()
-        {
-            let message = format!(
-                "a validator holds a higher certificate, for block {height}: propose another decision"
-            );
-            Err(Failure::refused("higher_certificate", message).with("height", height))
-        } else if decision.accepts_loss && !recoveries.all(|its| decision.comes_after(its)) {
-            let message = "it was drafted before a recovery that is now known: propose another decision";
-            Err(Failure::refused("higher_certificate", message).with("height", height))
+        if decision.accepts_loss && !recoveries.all(|its| decision.comes_after(its)) {
+            Err(refusal(Objection::LaterRecovery).with("height", height))
         } else if !self.bears_out(decision) {
             let message = "it misstates the keys, or what a loss undoes: propose another decision";
             Err(Failure::refused("not_borne_out", message))
@@ -96,10 +108,7 @@ impl Findings {
         let is_displaced = |its: Frontier| {
             its.height > self.certified.height && !its.round.is_decided() && !kept.contains(&its.block)
         };
-        // Release 0.7.0 shows no headers, so among its validators every lower seal would look displaced.
-        self.those(|view| {
-            view.engine.sealed_headers.is_some() && self.frontier_of(view).is_some_and(is_displaced)
-        })
+        self.those(|view| self.frontier_of(view).is_some_and(is_displaced))
     }
 
     pub(super) fn require_enough_validators(&self, decision: &Decision) -> Result<(), Failure> {

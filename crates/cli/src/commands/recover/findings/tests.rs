@@ -30,7 +30,9 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         strays: Vec::new(),
         disputed: Vec::new(),
         lost: Vec::new(),
-        eras_remembered: Vec::new(),
+        memories: Vec::new(),
+        checkpoint: None,
+        carried_out: None,
         accounts: vec![1],
         past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
         receipted: Vec::new(),
@@ -329,16 +331,6 @@ fn beside_a_bare_seal() -> Findings {
     findings(4, FaultModel::Byzantine, views)
 }
 
-/// A known issue. Release 0.7.0 does not show that its block extends the lower one, and a liar could pose as that release.
-#[test]
-#[should_panic(expected = "it says higher_seal")]
-fn known_bug_a_lower_seal_counts_as_displaced_by_one_of_release_0_7_0() {
-    let mut findings = beside_a_bare_seal();
-    findings.views[0].engine.frontier = view(0, 9, 2, 10).engine.frontier;
-    findings.views[0].engine.sealed_headers = Some(Vec::new());
-    assert!(findings.require_sound(&findings.draft(false, 0)).is_ok(), "it says higher_seal");
-}
-
 /// A known issue. The only honest holder of a block with receipts could give the same answer.
 #[test]
 #[should_panic(expected = "the decision builds on it")]
@@ -619,10 +611,9 @@ fn known_bug_no_draft_covers_the_follow_up_of_a_loss_that_has_kept_a_members_key
     assert!(is_covered, "validators refuse the draft");
 }
 
-/// A known issue. Validators build on a sealed loss only for a decision that accepts one too.
+/// Validators build on a sealed loss only for a decision that accepts one too.
 #[test]
-#[should_panic(expected = "the draft passes")]
-fn known_bug_a_draft_without_loss_passes_on_a_half_sealed_loss() {
+fn a_draft_without_loss_is_refused_on_a_half_sealed_loss() {
     let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
     let (first, mut next) = (findings.draft(true, 0), findings.epochs.current().config.clone());
     next.follow_by(&next.clone(), &Digest::ZERO, first.proposal().recovery());

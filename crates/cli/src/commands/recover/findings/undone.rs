@@ -112,17 +112,10 @@ impl Findings {
             .collect()
     }
 
-    /// The lost chains that the file of `decision` must carry: those that other members cannot learn from the validators,
-    /// and those whose operator keys may have to approve it too.
-    pub fn chains_to_show(&self, decision: &Decision) -> impl Iterator<Item = &EpochChain> {
-        self.lost.iter().filter(|lost| {
-            let members = lost.current().committee();
-            let keys = decision.electorate(&self.epochs.electorate()).keys;
-            let replaced =
-                members.validators().filter(|its| keys.get(its.index()) != lost.operators().get(its.index()));
-            replaced.count() + members.liars_max() >= members.quorum(FaultModel::Byzantine)
-                || !self.eras_remembered.contains(&lost.current().era())
-        })
+    /// The chains that the file of a decision carries. Members compare the kept one with their checkpoints, and may be
+    /// unable to learn the lost ones from the validators.
+    pub fn chains_to_show(&self) -> impl Iterator<Item = &EpochChain> {
+        self.lost.iter().chain([&self.epochs]).filter(|its| !its.handoffs().is_empty())
     }
 
     /// Refuses a decision that validators would take for the work of replaced operator keys.
