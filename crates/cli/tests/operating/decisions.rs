@@ -375,9 +375,9 @@ fn a_loss_activates_no_version_and_brings_back_no_order_that_an_earlier_loss_has
     assert_ne!(doomed.run("balance 12").done()["key"], key);
 }
 
-/// Release 0.7.0 leaves the file `orders` as it is, which the test does by putting a copy back.
+/// The download of a snapshot leaves the file `orders` as it is, which the test does by putting a copy back.
 #[test]
-fn a_loss_keeps_no_order_that_was_overtaken_while_the_validators_had_stepped_back() {
+fn a_loss_keeps_no_order_that_was_overtaken_in_blocks_that_went_unnoted() {
     let mut doomed = Doomed::start();
     let [stale, new] = ["stale", "new"]
         .map(|its| doomed.run(&format!("keygen --out {its}.key")).done()["public_key"].take());
