@@ -157,7 +157,9 @@ impl Approved<Decision> {
     ) -> Result<Verified<Decision>, String> {
         let approvals = [&self.approvals[..], later].concat();
         if !knowledge.lost().iter().all(|lost| lost.has_honest_approver(&self.motion, &approvals)) {
-            return Err("its approvers' operator keys have been replaced, and too few later keys approve it".into());
+            return Err(
+                "its approvers' operator keys have been replaced, and too few later keys approve it".into()
+            );
         }
         let verified = self.clone().into_verified(Generation::first(kept.network()), &kept.electorate());
         verified.map_err(|error| error.to_string())

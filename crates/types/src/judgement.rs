@@ -75,7 +75,10 @@ impl Decision {
     /// The first objection, in the order of [`Objection`]'s variants. Whose approvals it needs is a separate question.
     pub fn judge(&self, knowledge: &Knowledge) -> Result<(), Objection> {
         let lost = knowledge.lost();
-        if !lost.iter().filter_map(|its| its.newest_recovery()).all(|its| self.accounts_for(its, knowledge.held))
+        if !lost
+            .iter()
+            .filter_map(|its| its.newest_recovery())
+            .all(|its| self.accounts_for(its, knowledge.held))
         {
             return Err(Objection::LaterRecovery);
         }
@@ -129,7 +132,9 @@ impl Decision {
         match found {
             Some(its) if its.newest != (base.height, base.block) => Err(Objection::OtherBlock),
             Some(Base { seal_left_out: Some(height), .. }) => Err(Objection::HigherSeal { height: *height }),
-            Some(its) if !its.losses.iter().all(|loss| self.may_build_on(loss)) => Err(Objection::GreaterLoss),
+            Some(its) if !its.losses.iter().all(|loss| self.may_build_on(loss)) => {
+                Err(Objection::GreaterLoss)
+            }
             _ => Ok(()),
         }
     }

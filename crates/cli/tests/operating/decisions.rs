@@ -658,7 +658,8 @@ fn a_loss_that_leaves_out_a_known_key_is_neither_approved_nor_sealed() {
     doomed.run("checkpoint --out later.json").done();
     doomed.net.processes.kill_all();
     let path = |doomed: &Doomed, name: &str| doomed.net.folder.path(name);
-    let pin = |doomed: &Doomed| fs::copy(path(doomed, "later.json"), path(doomed, "checkpoint.json")).unwrap();
+    let pin =
+        |doomed: &Doomed| fs::copy(path(doomed, "later.json"), path(doomed, "checkpoint.json")).unwrap();
     let unpin = |doomed: &Doomed| fs::remove_file(path(doomed, "checkpoint.json")).unwrap();
     for (its, file) in ALL.iter().flat_map(|its| [(its, "epochs"), (its, "orders")]) {
         fs::remove_file(path(&doomed, &format!("validator-{its}/{file}"))).ok();

@@ -21,7 +21,11 @@ pub fn run(args: ApproveArgs, accepts_risk: bool) -> Result<Report, Failure> {
 
 /// Refuses a decision that leaves out a key, a change of members or a recovery of the `checkpoint`. The drafter has `shown`
 /// the chain that it keeps, and those that it gives up.
-fn require_covered(decision: &Decision, checkpoint: &EpochChain, shown: &[EpochChain]) -> Result<(), Failure> {
+fn require_covered(
+    decision: &Decision,
+    checkpoint: &EpochChain,
+    shown: &[EpochChain],
+) -> Result<(), Failure> {
     let refuse = |reason: &dyn std::fmt::Display| {
         let message = format!(
             "nothing was signed, since your checkpoint.json speaks against the decision: {reason}. Have it proposed again \

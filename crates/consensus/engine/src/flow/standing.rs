@@ -139,7 +139,11 @@ impl Core {
 
     /// Judges a `decision` by all that this validator knows. If it owns up to the chains that it gives up, the validator may
     /// leave those, even if it is not the one to seal it.
-    pub(super) fn weigh_decision(&mut self, decision: &Decision, base: Option<Base>) -> Result<(), Objection> {
+    pub(super) fn weigh_decision(
+        &mut self,
+        decision: &Decision,
+        base: Option<Base>,
+    ) -> Result<(), Objection> {
         let held = &self.chain.epochs;
         // These two are as they were at the start, so a recovery that it has committed since then has dealt with them.
         let earlier = self.lineages.remembered.iter().chain(&self.newcomer.checkpoint);

@@ -74,7 +74,9 @@ impl Findings {
         let those = |place| {
             answers.iter().zip(&places).filter(move |(_, its)| **its == place).map(|(answer, _)| answer)
         };
-        for Answer { view: View { validator: holder, engine, .. }, chain, decision, .. } in those(Place::Standing) {
+        for Answer { view: View { validator: holder, engine, .. }, chain, decision, .. } in
+            those(Place::Standing)
+        {
             let Some((certified, certificate)) = chains::header(asker, (*holder, chain), engine.height).await
             else {
                 continue;

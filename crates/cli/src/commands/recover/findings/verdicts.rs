@@ -21,7 +21,11 @@ impl Findings {
 
     /// A draft without loss leaves out all that a lost chain has done. The advice to accept the loss then helps more than the
     /// `objection`.
-    pub(super) fn require_loss_accepted_for(&self, objection: Objection, decision: &Decision) -> Result<(), Failure> {
+    pub(super) fn require_loss_accepted_for(
+        &self,
+        objection: Objection,
+        decision: &Decision,
+    ) -> Result<(), Failure> {
         match objection {
             Objection::Behind | Objection::HigherCertificate { .. } | Objection::HigherSeal { .. } => Ok(()),
             _ => self.require_risk_taken(decision),
@@ -33,23 +37,31 @@ impl Findings {
         let headers = self.views.iter().flat_map(sealed_headers);
         let headers: HashMap<_, _> = headers.map(|header| (header.hash(), header)).collect();
         let beyond = |block: &Digest| headers.get(block).filter(|its| its.height > self.certified.height);
-        let path = Vec::from_iter(std::iter::successors(beyond(&decision.base.block), |its| beyond(&its.parent)));
+        let path =
+            Vec::from_iter(std::iter::successors(beyond(&decision.base.block), |its| beyond(&its.parent)));
         let objection = |view: &View| {
             let known = self.memories.iter().filter(|(its, _)| *its == view.validator);
             let progress = Some(self.progress(decision, Some(self.base_for(view, decision, &path))));
-            let knowledge = Knowledge { known: known.map(|(_, its)| its).collect(), progress, ..self.knowledge() };
+            let knowledge =
+                Knowledge { known: known.map(|(_, its)| its).collect(), progress, ..self.knowledge() };
             Some((view.validator, decision.judge(&knowledge).err()?))
         };
         self.views.iter().filter_map(objection).collect()
     }
 
     pub(super) fn knowledge(&self) -> Knowledge<'_> {
-        Knowledge { held: &self.epochs, carried_out: self.carried_out.as_ref(), known: Vec::new(), progress: None }
+        Knowledge {
+            held: &self.epochs,
+            carried_out: self.carried_out.as_ref(),
+            known: Vec::new(),
+            progress: None,
+        }
     }
 
     /// A validator that is behind catches up before it judges. Proposals that made no block show only in its seal.
     fn progress(&self, decision: &Decision, base: Option<Base>) -> Progress {
-        let certified = Frontier { height: self.certified.height, block: self.certified.hash(), ..decision.base };
+        let certified =
+            Frontier { height: self.certified.height, block: self.certified.hash(), ..decision.base };
         Progress { epoch: self.signers.epoch, certified, base }
     }
 
@@ -89,7 +101,9 @@ pub fn refusal(objection: Objection) -> Failure {
 
 pub fn code_of(objection: Objection) -> &'static str {
     match objection {
-        Objection::HigherCertificate { .. } | Objection::Behind | Objection::LaterRecovery => "higher_certificate",
+        Objection::HigherCertificate { .. } | Objection::Behind | Objection::LaterRecovery => {
+            "higher_certificate"
+        }
         Objection::HigherSeal { .. } | Objection::GreaterLoss => "higher_seal",
         _ => "not_borne_out",
     }
