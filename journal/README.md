@@ -250,6 +250,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A kept post waited for the next payment](bugs/a-kept-post-waited-for-a-payment.md)
 - [A key that can never sign was called unavailable](bugs/a-key-that-never-signs-was-called-unavailable.md)
 - [A laggard never asked for further payers](bugs/a-laggard-never-asked-for-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A laggard under load never caught up](bugs/a-laggard-under-load-never-caught-up.md)
 - [A late validator refused a client that had been posted again](bugs/a-late-validator-missed-a-new-post.md)
 - [A later loss dropped what an interrupted loss had kept](bugs/an-interrupted-loss-was-forgotten.md)
 - [A leaver on an empty disk could not help a recovery](bugs/a-leavers-empty-disk-had-no-link.md)
