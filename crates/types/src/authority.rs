@@ -1,7 +1,26 @@
 //! Authority lapses. Old keys and old sets of members prove nothing against newer ones, and a decision binds only what its
 //! approvers saw. docs/internals/changes-and-recoveries.md has the argument.
 
+use std::fmt;
+
 use crate::*;
+
+/// Each member has one key for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Validator,
+    Operator,
+}
+
+impl Role {
+    pub const BOTH: [Self; 2] = [Self::Validator, Self::Operator];
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Self::Validator { "validator" } else { "operator" })
+    }
+}
 
 impl EpochChain {
     /// Whether more members than can lie vouch for a `recovery` of `theirs`, with keys that are still theirs here. So
@@ -109,6 +128,36 @@ impl EpochChain {
     /// Whether this has ever been `member`'s validator key.
     pub fn has_listed(&self, member: ValidatorId, key: &PublicKey) -> bool {
         self.known_epochs().iter().any(|epoch| epoch.key_of(member) == Ok(key))
+    }
+
+    /// Whether this has ever been `member`'s key for that `role`, even without a seat.
+    pub(crate) fn has_listed_as(&self, role: Role, member: ValidatorId, key: &PublicKey) -> bool {
+        self.known_epochs().iter().any(|epoch| self.keys_in(epoch, role).get(member.index()) == Some(key))
+    }
+
+    /// The members' present keys for that `role`, by number.
+    pub fn keys(&self, role: Role) -> &[PublicKey] {
+        self.keys_in(self.current(), role)
+    }
+
+    fn keys_in<'a>(&'a self, epoch: &'a Epoch, role: Role) -> &'a [PublicKey] {
+        match role {
+            Role::Validator => &epoch.config.validators,
+            Role::Operator => self.operators_in(&epoch.config),
+        }
+    }
+
+    /// The keys that this chain has given to the members of `kept`, and that are newer than theirs there. Only a chain that has
+    /// seen every change of `kept` can have gone back to an earlier key on purpose.
+    pub fn keys_beyond(&self, kept: &Self, role: Role) -> Vec<(ValidatorId, PublicKey)> {
+        let has_seen_all = self.has_every_era_of(kept);
+        let is_newer = |(member, key): &(ValidatorId, PublicKey)| {
+            *key != Account::RETIRED.key
+                && *key != kept.keys(role)[member.index()]
+                && (has_seen_all || !kept.has_listed_as(role, *member, key))
+        };
+        let members = kept.current().committee().validators();
+        members.filter_map(|its| Some((its, *self.keys(role).get(its.index())?))).filter(is_newer).collect()
     }
 
     /// How many of the present members can lie.
