@@ -81,6 +81,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Old names from peers](decisions/old-names-from-peers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md)
 - [One deadline for a leader](decisions/one-deadline.md)
+- [One function judges a decision, and a seal binds its process](decisions/one-judge-of-decisions.md)
 - [One outdated address](decisions/one-outdated-address.md)
 - [One requester](decisions/one-requester.md)
 - [One schedule](decisions/one-schedule.md)
