@@ -27,6 +27,10 @@ The window takes no memory, since all that is asked for has its room in the tree
 | Wait for room only while an earlier certificate remains | It ended the deadlock in 20 of 20 starts, but leaves the second cause. |
 | Let waypoints push out the highest certificates | It needs no new term. But a proposal that is final could lose the certificate by which it is to be committed. |
 
+**A fourth cause.** The simulator's scrambling liar found another when new bytes changed its draws. It claimed once that its disk took 16 s. A restarted validator did not vote yet, so that disk was the slowest of a quorum, and counted
+towards the round trip. The validator then gave the liar 25 s to answer a request. Disks now add half a second at most to that wait. We first suspected a false claim of a recovery, and the trace showed none.
+
 **A wrong guess.** The first scenario for the window passed without the fix. Its laggard still heard the new batches from their origins, and so had to fetch only the few that it had missed.
 
-**Tests.** The simulator's `catch_up_under_load.rs`.
+**Tests.** The simulator's `catch_up_under_load.rs`. On real processes, five starts on a new disk under load all voted. A validator 100 ms from its peers woke 217,136 transfers behind
+a load of 50,000 a second, and was 1,072 behind ten seconds later. That is one run, on a busy machine.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use super::catch_up::CatchUp;
-use super::requester::{Item, Requester, Sources};
+use super::requester::{Item, Requester, Sources, round_trip};
 use super::skipping::Skipping;
 use super::waypoints::Waypoints;
 use crate::chain::Chain;
@@ -61,7 +61,7 @@ impl Fetching<'_> {
 
     /// How long something large that is probably on its way is given.
     pub(super) fn grace(&self) -> Duration {
-        LARGE_BATCH_GRACE + self.peers.round_trip() / 4
+        LARGE_BATCH_GRACE + round_trip(self.peers) / 4
     }
 
     /// False if no source has room for the request.

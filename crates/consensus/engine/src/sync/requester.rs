@@ -24,6 +24,8 @@ const HEDGED_PEERS: usize = 3;
 const HEDGED_BYTES_MAX: usize = 96 << 10;
 /// One attempt in so many goes beyond the known holders.
 const ANYBODY_EVERY: u32 = 6;
+/// The most that slow disks add to the wait for an answer.
+const SLOW_DISK_ALLOWED: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Item {
@@ -97,7 +99,12 @@ pub struct Requester {
 
 /// How long a peer that holds an item is given to send it.
 pub fn patience(peers: &Peers) -> Duration {
-    FETCH_SLACK + peers.round_trip() * 3 / 2
+    FETCH_SLACK + round_trip(peers) * 3 / 2
+}
+
+/// An answer waits for no synced write. And while this validator does not vote, a quorum's sync time may be one liar's claim.
+pub fn round_trip(peers: &Peers) -> Duration {
+    peers.round_trip() - peers.sync_time().saturating_sub(SLOW_DISK_ALLOWED)
 }
 
 impl Requester {

@@ -72,3 +72,24 @@ fn peers_that_never_send_waypoints_hold_a_laggard_up_only_once() {
     cluster.restart(6);
     cluster.expect("it catches up", seconds(5), |cluster| cluster.height(6) > Some(Height(1500)));
 }
+
+/// The laggard does not vote, so the liar's disk is the slowest of a quorum.
+#[test]
+fn a_liar_that_claims_a_slow_disk_does_not_lengthen_a_laggards_wait_for_it() {
+    use switchyard_engine::wire::Message;
+    let mut cluster = quiet(lean("pbft", 4));
+    cluster.wipe_data(3);
+    cluster.serve(&[0, 1, 2], seconds(1), SOON);
+    lie_with(&mut cluster, 0, |_, mut message| match &mut message {
+        Message::Heartbeat(heartbeat) => {
+            heartbeat.sync_us = 16_000_000;
+            Some(vec![message])
+        }
+        Message::Proposals { .. } | Message::Fetched(..) => Some(Vec::new()),
+        _ => None,
+    });
+    cluster.impose(Rule::between(&[3], &[1, 2], Effect::Delay(millis(30))));
+    let newest = cluster.newest().height;
+    cluster.restart(3);
+    cluster.expect("it catches up", seconds(8), |cluster| cluster.height(3) >= Some(newest));
+}
