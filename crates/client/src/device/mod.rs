@@ -3,6 +3,7 @@
 //! Every signature is checked before it is sent. A device that is absent, faulty or slow gives `device_unavailable` (exit 3),
 //! so try again later. A wrong PIN or a missing key gives `device_refused` (exit 2). In the libraries, the error's `may_pass`
 //! tells the two apart. A program logs in again by itself if the device has ended its session, or has been away.
+//! It never repeats a login that the device has refused.
 
 mod library;
 mod pin;

@@ -19,10 +19,8 @@ use super::uri::{KeyName, TOKEN_ATTRIBUTES, TokenName};
 
 const LOCKED: &str = "its PIN is locked, and its security officer must unlock it";
 
-/// That a PIN has worked, or why it is not offered again.
-type Verdict = Result<(), String>;
-/// By the token's serial number and the PIN.
-static PINS: Mutex<BTreeMap<(String, Digest), Verdict>> = Mutex::new(BTreeMap::new());
+/// Why a PIN is not offered again, by the token's serial number and the PIN.
+static BARRED_PINS: Mutex<BTreeMap<(String, Digest), String>> = Mutex::new(BTreeMap::new());
 
 pub struct Token {
     name: TokenName,
@@ -104,7 +102,7 @@ impl Token {
         self.login = None;
         let slot = find_slot(calls, &self.name)?;
         let session = calls.open_ro_session(slot)?;
-        log_in(&session, || calls.get_token_info(slot), self.pin.as_ref())?;
+        log_in(&session, &calls.get_token_info(slot)?, self.pin.as_ref())?;
         work(self.login.insert(Login { restarts: *restarts, session, private_keys: BTreeMap::new() }))
     }
 }
@@ -170,12 +168,7 @@ fn description(library: &Pkcs11, slot: Slot) -> Result<[String; TOKEN_ATTRIBUTES
 
 /// A device locks itself after a few wrong PINs. So a process offers a wrong one only once, and a service that is restarted
 /// again and again never uses up the last try.
-fn log_in(
-    session: &Session,
-    ask: impl Fn() -> Result<TokenInfo, LibraryError>,
-    pin: Option<&Pin>,
-) -> Result<(), Fault> {
-    let token = ask()?;
+fn log_in(session: &Session, token: &TokenInfo, pin: Option<&Pin>) -> Result<(), Fault> {
     if token.user_pin_locked() {
         return Err(Fault::lasting(LOCKED));
     }
@@ -187,29 +180,30 @@ fn log_in(
         return if token.login_required() { Err(Fault::lasting(advice)) } else { Ok(()) };
     }
     let barred = |why: &str| {
-        Fault::lasting(format!("{why}, and is not tried again, since that could lock the device"))
+        Fault::lasting(format!(
+            "{why}, and is not tried again until this program restarts, since that could lock the device"
+        ))
     };
-    let (mut pins, attempt) = (PINS.lock(), pin.map(|pin| (token.serial_number().into(), pin.digest)));
-    let earlier = attempt.as_ref().and_then(|attempt| pins.get(attempt)).cloned();
-    let has_worked = earlier.transpose().map_err(|why| barred(&why))?.is_some();
-    // Only the device's count of wrong PINs tells one that has been changed from a passing fault.
-    let is_suspect = || !has_worked || ask().is_ok_and(|token| token.user_pin_count_low());
-    let verdict = match session.login(UserType::User, pin.map(|pin| &pin.secret)) {
-        Ok(()) => Ok(()),
-        Err(LibraryError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
+    let (mut pins, attempt) = (BARRED_PINS.lock(), pin.map(|pin| (token.serial_number().into(), pin.digest)));
+    if let Some(why) = attempt.as_ref().and_then(|attempt| pins.get(attempt)) {
+        return Err(barred(why));
+    }
+    let why = match session.login(UserType::User, pin.map(|pin| &pin.secret)) {
+        Ok(()) | Err(LibraryError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
         Err(LibraryError::Pkcs11(RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange, _)) => {
-            Err("the PIN is wrong".into())
+            "the PIN is wrong".into()
         }
-        Err(LibraryError::Pkcs11(code, _)) if pin.is_some() && may_blame_pin(code) && is_suspect() => {
-            Err(format!("the login has failed with {code:?}, so the PIN may be wrong"))
+        Err(LibraryError::Pkcs11(code, _)) if pin.is_some() && may_blame_pin(code) => {
+            format!("the login has failed with {code:?}, so the PIN may be wrong")
         }
         Err(error) => return Err(error.into()),
     };
-    pins.extend(attempt.zip(Some(verdict.clone())));
-    verdict.map_err(|why| barred(&why))
+    let fault = barred(&why);
+    pins.extend(attempt.zip(Some(why)));
+    Err(fault)
 }
 
-/// Some devices give a general error for a wrong PIN.
+/// Some devices give a general error for a wrong PIN, even one that has worked before. Only these say that none was judged.
 fn may_blame_pin(code: RvError) -> bool {
     use RvError::*;
     !matches!(

@@ -9,4 +9,4 @@ from pathlib import Path
 import moody_device
 
 moody_device.SOURCE = moody_device.SOURCE.replace("HIDDEN_FLAGS 0ul", "HIDDEN_FLAGS 0x10000ul")
-runpy.run_path(Path(__file__).parents[1] / "mended/changed_pin_is_offered_twice_for_every_payment.py")
+runpy.run_path(Path(__file__).parent / "changed_pin_is_offered_twice_for_every_payment.py")
