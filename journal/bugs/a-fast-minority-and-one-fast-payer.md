@@ -26,6 +26,8 @@ The validators hear the same whichever day it is. So either promise 4 is broken 
 
 ## What remains
 
+Release 0.9.0 has ended the three cases below, since [holds now wait for half of the clocks](../decisions/holds-wait-for-half-of-the-clocks.md).
+
 A minority can move block time by the 10 s within which clocks count as agreeing. A model showed the next two cases on real validators, and release 0.7.0 has both.
 
 **A late accept.** After an outage of seven, three clocks and the payee say Monday, two say Tuesday, and two are silent. A hold ends on Monday night. The accept settles in a block of Monday, although it is Tuesday.

@@ -21,3 +21,10 @@ A difference of clocks has a state of its own, `clocks_differ`, since nothing sh
 `status` compares the clocks with one validator's view. A command sends as soon as any validator agrees with its clock, and the library dates a submission by the newest block that it knows, if that is later than its clock.
 So "no transfer from here can settle" is too strong for a slow clock, although the clocks do differ. We have not tried a cure.
 `known_bug_status_says_that_a_slow_machine_cannot_pay_although_it_can` shows it with a library. The case with a slow validator has no test of its own.
+
+## One judgement for `status` and for payers
+
+In release 0.9.0, `status` and the commands that pay use one function, `Clocks::obstacle`. It goes by the time that an id would have, so a slow machine that knows a recent block passes, and its commands now pay as its libraries did.
+A wait for the clocks is a stall only if a transfer from this machine would wait. A validator that has kept the time cannot know that its restarted peers doubt it, so the payer then asks them.
+
+Having a block made for a slow machine would let it pay on an idle network too. We rejected that: if the validators' clocks are the wrong ones, the question would move block time for good, and end holds early.

@@ -17,7 +17,7 @@ use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
 use crate::witness::Words;
-use crate::{Client, Error, now};
+use crate::{Client, ClockObstacle, Clocks, Error};
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -26,6 +26,8 @@ const STALL_SURVEY_MAX: Duration = Duration::from_secs(7);
 /// Longer than replacing a leader takes.
 const STALL_MIN: Duration = Duration::from_secs(5);
 const CLOCK_ERROR_HARMLESS: Duration = Duration::from_millis(500);
+const AWAITS_CLOCKS: &str =
+    "payments wait, since too few validators' clocks agree on when a hold or deal ends";
 
 /// The part of a validator's status that a client acts on.
 #[derive(Clone, Debug, Deserialize)]
@@ -63,14 +65,13 @@ pub struct PeerOverview {
 }
 
 impl Overview {
-    /// How far this machine's clock is from a validator's times, if that is too far for its submissions to be taken.
-    pub fn clock_gap(network_time: Timestamp, wall_time: Timestamp) -> Option<Duration> {
-        let agrees = |time: Timestamp| now() - time <= ID_EARLY_MAX && time - now() <= ID_LATE_MAX / 2;
-        (!agrees(network_time) && !agrees(wall_time)).then(|| (now() - wall_time).max(wall_time - now()))
+    fn clocks(&self) -> Clocks {
+        let Self { network_time, wall_time, awaits_clocks, doubts_time, .. } = *self;
+        Clocks { network_time, wall_time, awaits_clocks, doubts_time }
     }
 
     fn orders_nothing(&self) -> bool {
-        matches!(self.check_ready(), Err(Setback::Refused { .. }))
+        self.check_ready().is_err()
     }
 
     fn may_be_stalled(&self) -> bool {
@@ -78,7 +79,7 @@ impl Overview {
     }
 
     fn check_ready(&self) -> Result<(), Setback> {
-        let Self { voters, quorum, network_time, wall_time, .. } = *self;
+        let Self { voters, quorum, .. } = *self;
         if self.phase.phase == "recovering" {
             return Err(Setback::refused(Cause::Behind, "it is recovering"));
         }
@@ -87,10 +88,9 @@ impl Overview {
             return Err(Setback::refused(Cause::Behind, detail));
         }
         if self.awaits_clocks && self.doubts_time {
-            let detail = "payments wait, since too few validators' clocks agree on when a hold or deal ends";
-            return Err(Setback::refused(Cause::Behind, detail));
+            return Err(Setback::refused(Cause::Behind, AWAITS_CLOCKS));
         }
-        Self::clock_gap(network_time, wall_time).map_or(Ok(()), |gap| Err(Setback::OtherTime { gap }))
+        Ok(())
     }
 }
 
@@ -261,6 +261,26 @@ impl Client {
         }
     }
 
+    /// What keeps a payment from settling that is signed now. A slow machine can date it by a recent block, so it asks for the
+    /// newest. It has none made, since that would move block time if the validators' clocks are the wrong ones.
+    pub async fn clock_obstacle(&self, clocks: Clocks) -> Option<ClockObstacle> {
+        if clocks.is_cured_by_block(self.id_time()) {
+            self.hasty().latest_header().await.ok();
+        }
+        clocks.obstacle(self.id_time())
+    }
+
+    async fn check_clocks(&self, clocks: Clocks) -> Result<(), Setback> {
+        let waits = || Err(Setback::refused(Cause::Behind, AWAITS_CLOCKS));
+        match self.clock_obstacle(clocks).await {
+            Some(ClockObstacle::Gap(gap)) => Err(Setback::OtherTime { gap }),
+            Some(ClockObstacle::Waits) => waits(),
+            // Validators that have restarted may doubt the time that this one has kept.
+            None if clocks.awaits_clocks && self.is_stalled_before(Height(u64::MAX)).await => waits(),
+            None => Ok(()),
+        }
+    }
+
     /// Also gives the time that the validator says a block would have now.
     async fn ready_at<F: Future<Output = Result<Overview, Setback>> + Send + 'static>(
         &self,
@@ -269,10 +289,13 @@ impl Client {
     ) -> Result<(ValidatorId, Timestamp), Error> {
         prefer.map(|validator| self.checked_link(validator)).transpose()?;
         let (deadline, network) = (Instant::now() + self.timeout, *self.network_id());
-        let ask = |link: Arc<Link>| async move {
-            let validator = link.validator;
-            let overview = overview(link, network).await?;
-            overview.check_ready().map(|()| (validator, overview.network_time))
+        let ask = |link: Arc<Link>| {
+            let (validator, client) = (link.validator, self.with_timeout(deadline - Instant::now()));
+            async move {
+                let overview = overview(link, network).await?;
+                overview.check_ready()?;
+                client.check_clocks(overview.clocks()).await.map(|()| (validator, overview.network_time))
+            }
         };
         loop {
             match self.with_timeout(deadline - Instant::now()).read(prefer, ask).await {

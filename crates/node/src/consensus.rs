@@ -105,6 +105,7 @@ impl<R: Interposer> Consensus<'_, R> {
     /// The engine has not counted the batches that came during this turn. The door must not give their room out again, or a
     /// flood would use up what is reserved for light clients.
     fn announce_room(&self) {
+        self.gateway.set_clock_wait(self.engine.clock_wait());
         let intake = self.engine.intake();
         self.mailbox
             .with_waiting_batch_bytes(|bytes| self.gateway.set_intake(intake.map(|room| room.less(bytes))));

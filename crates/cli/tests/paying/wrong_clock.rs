@@ -101,6 +101,24 @@ fn a_payer_is_told_that_the_network_waits_for_its_clocks() {
     });
 }
 
+/// After an outage of an hour, two of seven validators stay down, and three come back with the time at which they stopped.
+#[test]
+fn an_accept_is_busy_while_most_running_clocks_are_slow() {
+    let calendar = &mut Calendar::of(Net::of(7, OPENING));
+    let placed = calendar.run("hold place --from 8 --to 9 --amount 5 --expires-in 900").done();
+    calendar.net.processes.kill_all();
+    for (validator, hours) in (0..).zip([1, 1, 0, 0, 0]) {
+        calendar.ahead = hours * DAY / 24;
+        calendar.start_one(ValidatorId(validator));
+    }
+    calendar.await_answer("transfer --from 6 --to 7 --amount 1 --name rent", |ran| ran.exit == 0);
+    let accept = calendar.run(&format!("hold accept {} --timeout 3", placed["hold"].as_str().unwrap()));
+    assert!(accept.exit != 0 && accept.json.to_string().contains("clocks agree"), "{accept:?}");
+    assert_eq!(calendar.balance(9), OPENING);
+    let status = calendar.run("status").done();
+    assert!(status["explanation"].as_str().unwrap().contains("clocks agree"), "{status}");
+}
+
 #[test]
 fn status_calls_no_network_stalled_for_the_callers_clock() {
     let calendar = &mut Calendar::start(None);
@@ -110,10 +128,9 @@ fn status_calls_no_network_stalled_for_the_callers_clock() {
     }
 }
 
-/// A known issue. A library dates its submissions by the newest block that it knows, if that is later than its clock.
+/// A library dates its submissions by the newest block that it knows, if that is later than its clock.
 #[test]
-#[should_panic(expected = "status says \"clocks_differ\"")]
-fn known_bug_status_says_that_a_slow_machine_cannot_pay_although_it_can() {
+fn a_slow_machine_can_pay_after_a_recent_block_and_status_says_so() {
     let calendar = &Calendar::start(None);
     // This process's clock is many hours behind the validators'.
     calendar.run("transfer --from 6 --to 7 --amount 1").done();
@@ -124,6 +141,7 @@ fn known_bug_status_says_that_a_slow_machine_cannot_pay_although_it_can() {
     assert_eq!(calendar.balance(9), OPENING + 1);
     let status = calendar.net.folder.run("status");
     assert_eq!(status.exit, 0, "status says {}", status.json["state"]);
+    calendar.net.folder.run("transfer --from 8 --to 9 --amount 1").done();
 }
 
 /// The validators keep to the earliest time, which is the caller's, but make only empty blocks by it.

@@ -5,6 +5,7 @@
 
 pub mod budget;
 mod chain;
+mod clock_wait;
 mod engine;
 mod flow;
 mod io;
@@ -20,6 +21,7 @@ mod tuning;
 mod voting;
 pub mod wire;
 
+pub use clock_wait::{ClockNeeds, ClockWait};
 pub use engine::Engine;
 pub use flow::high_water_of;
 pub use io::*;

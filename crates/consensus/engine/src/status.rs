@@ -96,6 +96,9 @@ pub struct EngineStatus {
     pub awaits_clocks: bool,
     /// Too few clocks bear out `network_time`, so only a payer whose clock shows `wall_time` can get a block.
     pub doubts_time: bool,
+    /// New holds, accepts or joins wait, since too few members' clocks agree.
+    #[serde(default)]
+    pub holds_await_clocks: bool,
     /// The engine's terms of the buffer cap, by owner.
     pub buffered_bytes: Vec<(String, usize)>,
     /// Every validator, this one included.

@@ -27,6 +27,13 @@ pub const DISTANCE_FORGETTING: Duration = ms(6000);
 
 /// The wall clocks are followed as far as this past the time that is trusted. Ids outlive so small an error.
 pub const CLOCK_LEAP_MAX: Duration = ms(10_000);
+/// How near half of the clocks must be to a block's time for a hold, an accept or a join. A door asks more than a leader, and
+/// a leader more than a voter, by as much as a proposal may age. So the next step seldom refuses what one has let pass.
+pub const CLOCKS_AGREE_AT_DOOR: Duration = ms(5000);
+pub const CLOCKS_AGREE_IN_POOL: Duration = CLOCKS_AGREE_AT_VOTE.saturating_sub(TIME_BEHIND_MAX);
+pub const CLOCKS_AGREE_AT_VOTE: Duration = CLOCK_LEAP_MAX;
+/// So long after a link has come up, its peer has heard the same clocks, and no older sample of them is left here.
+pub const CLOCKS_SHARED_AFTER: Duration = ms(10_000);
 /// How long the others have to elect a leader that lacks a proposal from the future.
 pub const FUTURE_STALL_MAX: Duration = ms(6000);
 /// The trusted time gains on the monotonic clock by at most one part in this many.

@@ -189,6 +189,11 @@ impl Gateway {
         self.context.door.set_intake(intake);
     }
 
+    /// Takes the engine's `clock_wait()`.
+    pub fn set_clock_wait(&self, wait: switchyard_engine::ClockWait) {
+        *self.context.clock_wait.lock() = wait;
+    }
+
     /// Call it with the engine's `is_line_queueing()` after every flush.
     pub fn set_line_queueing(&self, is_queueing: bool) {
         self.context.turns.line.is_queueing.store(is_queueing, std::sync::atomic::Ordering::Relaxed);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use switchyard_client::{Client, Overview};
-use switchyard_engine::EngineStatus;
+use switchyard_client::{Client, ClockObstacle, Clocks};
+use switchyard_engine::{CLOCKS_ADVICE, EngineStatus};
 
 use super::{State, View, votes};
 
@@ -20,19 +20,33 @@ pub async fn obstacle(client: &Client, viewer: &View, views: &[&View]) -> Option
             format!("validator {validator} counts a quorum, but cannot prove that one is up: {error}");
         return Some((State::Stalled, cause));
     }
+    let doubts = |view: &&&View| votes(view) && view.engine.awaits_clocks && view.engine.doubts_time;
+    let doubters = views.iter().filter(doubts).count();
+    if viewer.engine.awaits_clocks && viewer.engine.voters < viewer.engine.quorum + doubters {
+        return Some(explain(ClockObstacle::Waits));
+    }
     // The view may have aged while other validators were awaited.
-    let aged = wrong_clocks(&viewer.engine)?;
-    let cause = View::of(&client, validator).await.map_or(Some(aged), |view| wrong_clocks(&view.engine))?;
-    Some((State::ClocksDiffer, cause))
+    let aged = client.clock_obstacle(clocks(&viewer.engine)).await?;
+    let obstacle = match View::of(&client, validator).await {
+        Ok(view) => clocks(&view.engine).obstacle(client.id_time())?,
+        Err(_) => aged,
+    };
+    Some(explain(obstacle))
 }
 
-fn wrong_clocks(view: &EngineStatus) -> Option<String> {
-    let usable = if view.doubts_time { view.wall_time } else { view.network_time };
-    let seconds = Overview::clock_gap(usable, view.wall_time)?.as_secs();
-    Some(format!(
-        "the validators' clocks and this machine's differ by {seconds} s, so no transfer from here can settle: \
-         set whichever are wrong"
-    ))
+fn clocks(view: &EngineStatus) -> Clocks {
+    let EngineStatus { network_time, wall_time, awaits_clocks, doubts_time, .. } = *view;
+    Clocks { network_time, wall_time, awaits_clocks, doubts_time }
+}
+
+fn explain(obstacle: ClockObstacle) -> (State, String) {
+    let ClockObstacle::Gap(gap) = obstacle else { return (State::Stalled, CLOCKS_ADVICE.into()) };
+    let cause = format!(
+        "the validators' clocks and this machine's differ by {} s, so no transfer from here can settle: \
+         set whichever are wrong",
+        gap.as_secs()
+    );
+    (State::ClocksDiffer, cause)
 }
 
 #[cfg(test)]
@@ -46,7 +60,8 @@ mod tests {
     fn clocks_that_would_refuse_a_transfer_are_an_obstacle() {
         let is_obstacle = |ahead_seconds: i64| {
             let time = Timestamp(switchyard_client::now().0.saturating_add_signed(ahead_seconds * 1_000_000));
-            wrong_clocks(&EngineStatus { network_time: time, wall_time: time, ..sample_status() }).is_some()
+            let view = EngineStatus { network_time: time, wall_time: time, ..sample_status() };
+            clocks(&view).obstacle(switchyard_client::now()).is_some()
         };
         assert_eq!([-60, 10, 3600].map(is_obstacle), [true, false, true]);
     }

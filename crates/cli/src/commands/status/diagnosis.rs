@@ -59,6 +59,7 @@ impl Diagnosis {
         };
         let explanation = explanation
             + &activation(view).filter(|_| state == State::Stalled).unwrap_or_default()
+            + clocks(view).filter(|_| state != State::Stalled).unwrap_or_default()
             + &slow_disks(view).unwrap_or_default();
         let switch_quorum = passage(committee, view).map(|(_, needed)| needed);
         let may_fail = view.voters.saturating_sub(switch_quorum.unwrap_or(view.quorum));
@@ -92,7 +93,7 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
             format!("validator {viewer} is catching up, at block {height} of {network_height}"),
         ),
         _ if is_at_impasse => (State::Stalled, cause_of_stall(committee, view)),
-        _ if view.awaits_clocks => (State::Stalled, CLOCKS_ADVICE.into()),
+        _ if view.awaits_clocks && view.doubts_time => (State::Stalled, CLOCKS_ADVICE.into()),
         _ if waited >= STALL_MIN => (
             State::Stalled,
             format!("nothing has been certified for {waited:.1?}: {}", cause_of_stall(committee, view)),
@@ -109,6 +110,14 @@ fn activation(view: &EngineStatus) -> Option<String> {
         let next = versions.active.next();
         format!(". Version {next} is due and may be active already, which stops validators that lack it: upgrade those")
     })
+}
+
+/// What waits although a transfer may settle.
+fn clocks(view: &EngineStatus) -> Option<&'static str> {
+    (view.holds_await_clocks || view.awaits_clocks).then_some(
+        ". Too few validators' clocks agree, so holds, deals or some payers wait: set the wrong clocks, or start the missing \
+         validators",
+    )
 }
 
 /// Names the slow disks, if no quorum can do without them.
@@ -204,6 +213,7 @@ pub fn sample_status() -> EngineStatus {
         wall_time: Timestamp(0),
         awaits_clocks: false,
         doubts_time: false,
+        holds_await_clocks: false,
         buffered_bytes: Vec::new(),
         peers: Vec::new(),
         evidence: Vec::new(),
@@ -226,7 +236,11 @@ mod tests {
         let idle = diagnose(|_| {});
         assert_eq!((idle.state, idle.may_fail), (State::Idle, 5));
         assert_eq!(diagnose(|view| view.voters = 24).state, State::Stalled);
-        assert_eq!(diagnose(|view| view.awaits_clocks = true).state, State::Stalled);
+        assert_eq!(diagnose(|view| view.awaits_clocks = true).state, State::Idle);
+        assert_eq!(
+            diagnose(|view| (view.awaits_clocks, view.doubts_time) = (true, true)).state,
+            State::Stalled
+        );
     }
 
     #[test]

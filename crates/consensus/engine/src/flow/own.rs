@@ -7,6 +7,7 @@ use std::time::Duration;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::ClockNeeds;
 use crate::peers::heartbeat_interval;
 use crate::tuning::{REPORT_AFTER, RESEND_FIRST, RESEND_MAX};
 use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Parcel};
@@ -119,6 +120,10 @@ impl Core {
     pub fn on_submit(&mut self, batch: Verified<Batch>) {
         let verdict =
             if self.orders_hasty_exit(&batch) { Err(DropReason::Behind) } else { self.may_submit() };
+        // The door has refused such submissions one by one, unless the wait has only just begun.
+        let wait = self.clock_wait();
+        let awaits_clocks = wait.is_any() && wait.holds_back(ClockNeeds::of_batch(&batch));
+        let verdict = verdict.and(if awaits_clocks { Err(DropReason::Busy) } else { Ok(()) });
         match verdict {
             Err(reason) if !self.own_batches.numbers.contains_key(&batch.id()) => {
                 self.outbox.push(Output::Dropped { batch: batch.id(), reason, sent: false });
@@ -238,6 +243,12 @@ impl Core {
         self.own_batches.numbers.clear();
         for Own { batch, .. } in std::mem::take(&mut self.own_batches.by_age).into_values() {
             self.outbox.push(Output::Dropped { batch: batch.id(), reason: DropReason::Behind, sent: true });
+        }
+    }
+
+    pub(super) fn give_up_own_batch(&mut self, batch: BatchId, reason: DropReason) {
+        if self.own_batches.remove(batch).is_some() {
+            self.outbox.push(Output::Dropped { batch, reason, sent: true });
         }
     }
 

@@ -1,10 +1,11 @@
 //! Starting from a disk and saving to it, and starting the epoch's module.
 
-use std::io;
+mod ending;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_protocol::{Note, Place, Reported, Reputation, Start};
 
+use self::ending::Ending;
 use super::exit::Alibi;
 use super::*;
 use crate::chain::Sealed;
@@ -29,19 +30,7 @@ struct Saved {
     sealed: Sealed,
     /// These two come last, since the log does not write again an ending that has not changed.
     module: Option<WireNote>,
-    /// They outlive the epoch. A checkpoint from before release 0.8.0 ends without them.
-    #[borsh(serialize_with = "write_ending", deserialize_with = "read_ending")]
-    lessees: Vec<ValidatorId>,
-}
-
-fn write_ending(lessees: &[ValidatorId], writer: &mut impl io::Write) -> io::Result<()> {
-    lessees.iter().try_for_each(|lessee| lessee.serialize(writer))
-}
-
-fn read_ending(reader: &mut impl io::Read) -> io::Result<Vec<ValidatorId>> {
-    let mut bytes = Vec::new();
-    reader.read_to_end(&mut bytes)?;
-    bytes.chunks(size_of::<ValidatorId>()).map(borsh::from_slice).collect()
+    ending: Ending,
 }
 
 /// What still holds of `checkpoint` in the epoch that the disk ends in.
@@ -52,7 +41,7 @@ fn restore(checkpoint: Option<&Checkpoint>, epoch: EpochNumber) -> Saved {
         Err(_) => lost("its last checkpoint cannot be read"),
         Ok(_) if mark.epoch > epoch => lost("its chain ends before its last checkpoint"),
         Ok(saved) if mark.epoch < epoch => {
-            Saved { amnesia: saved.amnesia, lessees: saved.lessees, ..Saved::default() }
+            Saved { amnesia: saved.amnesia, ending: saved.ending, ..Saved::default() }
         }
         Ok(saved) => saved,
     }
@@ -115,7 +104,7 @@ impl Core {
             config,
         };
         core.recovery.marked = marked;
-        core.mempool.pool.credit.restore(saved.lessees, core.chain.tip.time);
+        core.mempool.pool.credit.restore(saved.ending.lessees, core.chain.tip.time);
         if let Some(reason) = standstill {
             tracing::warn!(reason, "standing still until its peers have supplied what its disk has lost");
             core.recovery.stand_still(reason);
@@ -130,6 +119,7 @@ impl Core {
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
         core.chain.restore_sealed(saved.sealed);
         core.peers.clock.note_block(now, &core.chain.tip);
+        saved.ending.sure_time.into_iter().for_each(|time| core.peers.clock.restore(now, time));
         core
     }
 
@@ -146,7 +136,10 @@ impl Core {
                 high_water: self.guard.high_water(),
                 sealed: self.chain.sealed().clone(),
                 module: module().map(votes::to_wire).or_else(|| self.epoch.saved_module.take()),
-                lessees: self.mempool.pool.credit.lessees(self.me()),
+                ending: Ending {
+                    lessees: self.mempool.pool.credit.lessees(self.me()),
+                    sure_time: self.peers.clock.time_to_save(self.now),
+                },
             };
             self.mark = Mark { epoch, serial: self.mark.serial + 1 };
             self.outbox.write_synced(

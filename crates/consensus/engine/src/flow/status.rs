@@ -60,6 +60,7 @@ impl Core {
             network_time: self.peers.network_time(now),
             wall_time: self.peers.clock.wall_time(now),
             awaits_clocks: self.peers.clock.awaits_clocks(now),
+            holds_await_clocks: self.clock_wait().is_any(),
             doubts_time: self.peers.clock.doubts(now, self.peers.clock.block_time(now)),
             buffered_bytes: buffers.into_iter().map(|(owner, bytes)| (owner.into(), bytes)).collect(),
             peers,

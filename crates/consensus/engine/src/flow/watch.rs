@@ -56,7 +56,9 @@ impl Core {
         let newest = own.max_by_key(|proposal| (proposal.round, proposal.sequence, proposal.id()));
         let mut chain: Vec<_> = newest.into_iter().flat_map(|newest| tree.ancestry(newest.id())).collect();
         // Byzantine voters wait for a proposal's time to come, so until then neither it nor its children count.
-        let is_early = |node: &&Node| self.peers.clock.is_ahead(self.now, node.proposal.time);
+        let is_early = |Node { proposal, .. }: &&Node| {
+            self.peers.clock.is_ahead(self.now, proposal.time) || self.awaits_clocks(proposal)
+        };
         if self.chain.epochs.current().model == FaultModel::Byzantine {
             chain.drain(..chain.iter().rposition(is_early).map_or(0, |oldest| oldest + 1));
         }

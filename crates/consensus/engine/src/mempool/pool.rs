@@ -5,6 +5,7 @@
 //!
 //! Each origin's batches that are here are proposed in the order of their [numbers](BatchNumber), however they arrived.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeSet, VecDeque};
 
 use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
@@ -15,7 +16,7 @@ use super::manifests;
 use crate::budget::LENT_BYTES_MAX;
 use crate::tuning::LOOSE_LIFETIME;
 use crate::wire::BatchNumber;
-use crate::{Map, Set};
+use crate::{ClockNeeds, Map, Set};
 
 const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
 /// What a batch costs beside its bytes, so that tiny ones cannot outgrow a share.
@@ -36,6 +37,8 @@ pub struct Pooled {
     /// The last that a sender gave it, for a leader that fetches it.
     pub number: BatchNumber,
     refreshed: Time,
+    /// It is worked out only while the clocks differ.
+    clock_needs: OnceCell<ClockNeeds>,
 }
 
 /// A batch's place in one origin's queue.
@@ -130,6 +133,12 @@ impl Pool {
         self.get(id).filter(|held| held.checked).map(|held| &held.batch)
     }
 
+    /// None unless the batch is here and checked.
+    pub fn clock_needs(&self, id: BatchId) -> Option<ClockNeeds> {
+        let held = self.get(id).filter(|held| held.checked)?;
+        Some(*held.clock_needs.get_or_init(|| ClockNeeds::of_batch(&held.batch)))
+    }
+
     pub fn is_pinned(&self, id: BatchId) -> bool {
         self.pins.contains_key(&id)
     }
@@ -214,6 +223,7 @@ impl Pool {
             dealt_by: None,
             number: BatchNumber::default(),
             refreshed: now,
+            clock_needs: OnceCell::new(),
         };
         let held = self.held.entry(id).or_insert(new);
         held.refreshed = now;

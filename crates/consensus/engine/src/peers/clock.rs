@@ -12,20 +12,27 @@
 //! While some validators are down, the median may be a minority's. So each validator also keeps the time that half of all
 //! members' clocks have *reached*. It holds to that, whatever a payer says, if the median could end a hold or deal sooner.
 //! A deadline is never judged by an earlier time than that of the block which set it, running on from then.
+//! That time is saved, so a restart does not count from a block that a minority has dated.
+//!
+//! A hold, an accept or a join gets a block only if the [`Bounds`] that half of the clocks set are near its time.
 //!
 //! If block time gets ahead all the same, it runs slowly until the clocks have caught up. It must not stand, since ids
 //! expire and epochs end by it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
-use super::deadlines::Deadlines;
+use super::bounds::Bounds;
+use super::deadlines::{Deadline, Deadlines};
 use super::ranked;
+use crate::ClockWait;
 use crate::tuning::{
-    CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, CREEP_ALLOWED, CREEP_PROPOSED,
-    CreepPace, FUTURE_STALL_MAX, PAUSE_MIN, RELEASES_FIRST, TIME_AHEAD_MAX, TIME_BEHIND_MAX, TIME_STEP_MAX,
+    CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, CLOCKS_AGREE_AT_VOTE,
+    CLOCKS_SHARED_AFTER, CREEP_ALLOWED, CREEP_PROPOSED, CreepPace, FUTURE_STALL_MAX, PAUSE_MIN,
+    RELEASES_FIRST, TIME_AHEAD_MAX, TIME_BEHIND_MAX, TIME_STEP_MAX,
 };
 
 /// One validator's clocks. Each time here is an offset in microseconds from this process's monotonic clock.
@@ -79,6 +86,12 @@ pub struct Clock {
     trusted: i64,
     /// It runs on when those clocks fall silent, and follows the blocks while no deadline is at stake.
     reached: i64,
+    /// By all that has been heard since this start. Votes go by these.
+    bounds: Bounds,
+    /// By what has been heard since the last new link has settled. A peer that has restarted knows no more, and must vote for what
+    /// this validator proposes.
+    shared_bounds: Bounds,
+    last_link: Time,
     /// More peers than can lie have trusted about the median since this start.
     is_vouched: bool,
     stage: Stage,
@@ -116,6 +129,9 @@ impl Clock {
             median: own,
             trusted: own,
             reached: i64::MIN,
+            bounds: Bounds::NONE,
+            shared_bounds: Bounds::NONE,
+            last_link: now,
             is_vouched: false,
             stage,
             newest_block,
@@ -136,13 +152,57 @@ impl Clock {
     /// forward. It would also do so if block time then crept past the deadline before the real time had caught up.
     fn limit(&self) -> Option<i64> {
         let limits = self.deadlines.iter().filter_map(|deadline| {
-            let sure = deadline.counted_from.max(self.reached);
+            let sure = self.sure_time(deadline);
             let lead = self.median.saturating_sub(sure) as f64;
             let caught_up = sure.saturating_add((lead / (1.0 - CREEP_ALLOWED.speed)) as i64);
             let is_near = offset_us(deadline.time, self.updated) < caught_up;
             (is_near && is_past(sure, self.median, CLOCK_LEAP_MAX)).then_some(sure)
         });
         limits.min().filter(|_| self.is_known())
+    }
+
+    fn sure_time(&self, deadline: &Deadline) -> i64 {
+        deadline.counted_from.max(self.reached)
+    }
+
+    /// The time from which a restart must count the open deadlines, if the newest block or the next may be a leap past it.
+    pub fn time_to_save(&self, now: Time) -> Option<Timestamp> {
+        let sure = self.deadlines.iter().map(|deadline| self.sure_time(deadline)).min()?;
+        let latest = self.median.max(offset_us(self.newest_block, now));
+        is_past(sure, latest, CLOCK_LEAP_MAX).then(|| time_at(now, sure))
+    }
+
+    /// Call it after the newest block has been noted.
+    pub fn restore(&mut self, now: Time, saved: Timestamp) {
+        self.deadlines.count_from_at_most(offset_us(saved, now));
+    }
+
+    pub fn note_link(&mut self, now: Time) {
+        self.last_link = now;
+    }
+
+    /// What may not go into a block now, if half of the clocks must be within `slack` of its time.
+    pub fn wait(&self, now: Time, slack: Duration) -> ClockWait {
+        let Bounds { earliest, latest } = self.shared_bounds;
+        let is_too_early = |time| is_past(offset_us(time, now), latest, slack);
+        // Until it knows the time, a validator neither proposes nor takes submissions.
+        ClockWait {
+            may_be_fast: self.is_known() && is_past(earliest, self.median, slack),
+            may_be_slow: self.is_known() && is_too_early(self.block_time(now)),
+            curing_ids: self
+                .ids_that_end_hold(now)
+                .filter(|_| !is_too_early(self.wall_time(now)))
+                .unwrap_or_default(),
+        }
+    }
+
+    /// What a proposal of this `time` may not hold.
+    pub fn wait_at_vote(&self, now: Time, time: Timestamp) -> ClockWait {
+        ClockWait {
+            may_be_fast: is_past(self.bounds.earliest, self.median, CLOCKS_AGREE_AT_VOTE),
+            may_be_slow: is_past(offset_us(time, now), self.bounds.latest, CLOCKS_AGREE_AT_VOTE),
+            ..ClockWait::default()
+        }
     }
 
     fn lacks_clocks(&self) -> bool {
@@ -228,15 +288,18 @@ impl Clock {
             || model == FaultModel::Crash && now - *self.refusing_since.get_or_insert(now) > FUTURE_STALL_MAX
     }
 
+    /// The times of the ids that side with the median, if this validator is holding and a payer may end that.
+    fn ids_that_end_hold(&self, now: Time) -> Option<Range<Timestamp>> {
+        (self.is_holding() && !self.lacks_clocks()).then(|| {
+            let wall = self.wall_time(now);
+            let expired = Timestamp(wall.0.saturating_sub(ID_LATE_MAX.as_micros() as u64));
+            expired.max(self.time(now) + ID_EARLY_MAX) + Duration::from_micros(1)..wall + ID_EARLY_MAX
+        })
+    }
+
     /// Ends a hold if one of these `ids` sides with the median.
     fn hear_payers(&mut self, now: Time, mut ids: impl Iterator<Item = SubmissionId>) {
-        let (held, wall) = (self.time(now), self.wall_time(now));
-        let sides_with_median = |id: SubmissionId| {
-            id.time() > held + ID_EARLY_MAX
-                && wall - id.time() < ID_LATE_MAX
-                && id.time() - wall < ID_EARLY_MAX
-        };
-        if self.is_holding() && !self.lacks_clocks() && ids.any(sides_with_median) {
+        if self.ids_that_end_hold(now).is_some_and(|siding| ids.any(|id| siding.contains(&id.time()))) {
             tracing::warn!("a payer's clock agrees with the wall clocks, so block time follows them");
             (self.trusted, self.stage) = (self.median, Stage::Running);
         }
@@ -322,11 +385,18 @@ impl Clock {
             let slew = ((now - self.updated) / CLOCK_SLEW_DIVISOR).as_micros() as i64;
             self.trusted = self.median.clamp(self.trusted, self.trusted + slew);
         }
-        (self.trusted, self.updated) = (self.trusted.max(vouched), now);
+        self.trusted = self.trusted.max(vouched);
+        let before = std::mem::replace(&mut self.updated, now);
         let latest = readings.iter().map(|reading| reading.wall.max(reading.trusted.unwrap_or(i64::MIN)));
         let by_half =
             ranked(latest, readings.len() + 1 - committee.size().div_ceil(2)).expect("there is a majority");
         self.reached = self.reached.min(self.trusted).max(by_half).max(vouched);
+        if self.last_link + CLOCKS_SHARED_AFTER > before {
+            self.shared_bounds = Bounds::NONE;
+        }
+        for bounds in [&mut self.bounds, &mut self.shared_bounds] {
+            bounds.update(committee, readings, self.trusted);
+        }
         self.is_vouched |= !is_past(vouched, self.median, CLOCK_LEAP_MAX);
 
         if !was_holding && self.is_holding() {

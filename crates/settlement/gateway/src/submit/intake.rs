@@ -12,13 +12,13 @@ use std::{io, thread};
 use parking_lot::Mutex;
 use switchyard_api::Cause;
 use switchyard_door::{Cut, Queued, ROOM_POLL_INTERVAL};
-use switchyard_engine::Input;
+use switchyard_engine::{ClockNeeds, Input};
 use switchyard_parallel::{Turn, Turns};
 use switchyard_types::*;
 
 use super::junk::are_suspect;
 use super::ticket::Ticket;
-use super::{BEHIND, BUSY, Junk};
+use super::{AWAITS_CLOCKS, BEHIND, BUSY, Junk};
 use crate::Stage;
 use crate::context::Context;
 
@@ -97,12 +97,24 @@ impl Intake {
         let take_suspects =
             |run: &mut Vec<_>| Vec::from_iter(run.extract_if(.., |_| verdicts.next() == Some(true)));
         let suspects: Vec<_> = runs.iter_mut().map(take_suspects).collect();
-        let is_whole = suspects.iter().all(Vec::is_empty);
+        self.refuse_for_clocks(&mut runs);
+        let is_whole = runs.iter().map(Vec::len).sum::<usize>() == submissions.len();
         match checked.filter(|_| is_whole) {
             Some(batch) => self.submit(batch, runs.into_iter().flatten().collect(), turn),
             None => self.take(runs, |batch, tickets| self.submit(batch, tickets, turn)),
         }
         suspects
+    }
+
+    /// They must not share a batch with payments, which would then wait too.
+    fn refuse_for_clocks(&self, runs: &mut [Vec<Ticket>]) {
+        let wait = self.context.clock_wait.lock().clone();
+        let waits = |ticket: &mut Ticket| wait.holds_back(ClockNeeds::of(&ticket.decode().content));
+        for run in runs.iter_mut().filter(|_| wait.is_any()) {
+            for ticket in run.extract_if(.., waits) {
+                ticket.refuse(self.context.refusal(Cause::Busy, AWAITS_CLOCKS));
+            }
+        }
     }
 
     /// Refuses the malformed. Returns the others, and adds them to `submissions`.

@@ -293,6 +293,22 @@ async fn an_engine_without_room_is_given_nothing() {
 }
 
 #[tokio::test]
+async fn a_hold_that_waits_for_the_clocks_is_busy_and_takes_no_payment_with_it() {
+    let mut validator = Validator::new();
+    validator
+        .gateway
+        .set_clock_wait(switchyard_engine::ClockWait { may_be_fast: true, ..Default::default() });
+    let until = validator.chain.tip().time + std::time::Duration::from_secs(3600);
+    let hold = Action::Lines(vec![Line::new(Operation::Hold { until }, transfer(1, 2, 5))]);
+    let content = validator.chain.content(None, hold);
+    let (hold, payment) = (validator.chain.sign(&account_key(1), content), validator.chain.pay(1, 2, 5));
+    let mut stream = validator.stream().await;
+    stream.send(&[hold, payment]);
+    let answers = validator.run(stream.answers(2)).await;
+    assert!(matches!(answers[..], [Err(Cause::Busy), Ok(_)]), "{answers:?}");
+}
+
+#[tokio::test]
 async fn the_parts_of_a_large_job_keep_their_order() {
     let mut validator = Validator::new();
     let parts: Vec<_> = (0..40)

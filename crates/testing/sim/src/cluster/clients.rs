@@ -110,7 +110,7 @@ impl Cluster {
     }
 
     /// Whether the submission has been refused at the door since this was last asked.
-    pub(super) fn take_refusal(&mut self, submission: &Submission) -> bool {
+    pub fn take_refusal(&mut self, submission: &Submission) -> bool {
         self.clients.refused.remove(&submission.content.id)
     }
 

@@ -16,7 +16,7 @@ fn skew_all(cluster: &mut Cluster, skew_us: i64) {
 }
 
 /// By a signer whose clock shows `time`.
-fn send(cluster: &mut Cluster, time: Timestamp, operation: Operation) -> Submission {
+pub fn send(cluster: &mut Cluster, time: Timestamp, operation: Operation) -> Submission {
     let line = Line::new(operation, Transfer { from: PAYER, to: PAYEE, amount: 1, reference: String::new() });
     let (id, terms) = (SubmissionId::new(time, &cluster.dice.bytes()), cluster.epoch().config.terms());
     let key = cluster.account_key(line.as_ref().actor());
@@ -26,7 +26,7 @@ fn send(cluster: &mut Cluster, time: Timestamp, operation: Operation) -> Submiss
     submission
 }
 
-fn place_hold(cluster: &mut Cluster, life: Duration) -> Operation {
+pub fn place_hold(cluster: &mut Cluster, life: Duration) -> Operation {
     let time = cluster.true_wall_clock().max(cluster.newest().time);
     let placing = send(cluster, time, Operation::Hold { until: time + life });
     cluster.expect("the hold is placed", SOON, |cluster| cluster.is_final(&placing));
@@ -34,7 +34,7 @@ fn place_hold(cluster: &mut Cluster, life: Duration) -> Operation {
     Operation::Accept { hold: cluster.witness.books.open_holds().next().unwrap().0, held: 1 }
 }
 
-fn go_down_for_ten_minutes(cluster: &mut Cluster) {
+pub fn go_down_for_ten_minutes(cluster: &mut Cluster) {
     cluster.everyone().into_iter().for_each(|machine| cluster.kill(machine));
     cluster.run_for(seconds(600));
 }
@@ -139,7 +139,7 @@ fn nor_do_they_if_the_clocks_leap_while_the_others_are_down() {
 }
 
 /// All seven go down. Those that have an entry come back at once, with their clocks so many seconds fast.
-fn come_back_with(cluster: &mut Cluster, skews: &[i64]) -> Vec<MachineId> {
+pub fn come_back_with(cluster: &mut Cluster, skews: &[i64]) -> Vec<MachineId> {
     cluster.everyone().into_iter().for_each(|machine| cluster.kill(machine));
     let running = Vec::from_iter(0..skews.len());
     running.iter().for_each(|&machine| cluster.skew_clock(machine, skews[machine] * 1_000_000));
@@ -208,11 +208,23 @@ fn nor_do_they_at_a_deadline_if_the_others_have_kept_the_time() {
     }
 }
 
+/// Only three clocks of seven agree, so a hold is busy while payments settle. A fourth is heard just long enough to place it.
+fn place_hold_by_a_fourth_clock(cluster: &mut Cluster, running: &[MachineId], life: Duration) {
+    let time = cluster.true_wall_clock();
+    let hold = send(cluster, time, Operation::Hold { until: time + life });
+    all_settle(cluster, running);
+    assert!(cluster.take_refusal(&hold) && !cluster.is_final(&hold), "the hold is not busy");
+    restart(cluster, &[5]);
+    cluster.run_for(millis(500));
+    place_hold(cluster, life);
+    cluster.kill(5);
+}
+
 #[test]
 fn nor_does_a_hold_that_is_placed_after_such_a_start() {
     on_every_protocol(7, |cluster| {
         let running = come_back_with(cluster, &[0, 0, 0, -3600, -3600]);
-        place_hold(cluster, seconds(5));
+        place_hold_by_a_fourth_clock(cluster, &running, seconds(5));
         cluster.expect("it expires", seconds(6), |cluster| cluster.witness.books.held() == 0);
         all_settle(cluster, &running);
     });
@@ -224,7 +236,7 @@ fn nor_does_one_that_is_placed_beside_an_older_hold_and_ends_on_an_idle_network(
         place_hold(cluster, seconds(30 * 86_400));
         go_down_for_ten_minutes(cluster);
         let running = come_back_with(cluster, &[0, 0, 0, -3600, -3600]);
-        place_hold(cluster, seconds(30));
+        place_hold_by_a_fourth_clock(cluster, &running, seconds(30));
         cluster.run_for(seconds(15));
         all_settle(cluster, &running);
         cluster.expect("it expires", seconds(16), |cluster| cluster.witness.books.held() == 1);
@@ -276,8 +288,11 @@ fn blocks_that_a_fast_minority_has_dated_cut_no_older_hold_short() {
         let deadline = cluster.newest().due().unwrap();
         follow_a_fast_minority(cluster, 25);
         let until = Timestamp(deadline.0 - 1_000_000);
+        restart(cluster, &[5, 6]);
+        cluster.run_for(millis(500));
         send(cluster, cluster.true_wall_clock() + seconds(25), Operation::Hold { until });
         cluster.expect("it is placed", SOON, |cluster| cluster.witness.books.held() == 2);
+        [5, 6].into_iter().for_each(|machine| cluster.kill(machine));
         while cluster.true_wall_clock() + seconds(6) < deadline {
             submit_dated(cluster, 25_000_000);
             cluster.run_for(seconds(4));
@@ -305,20 +320,20 @@ fn a_wait_is_also_shown_if_the_clocks_were_set_after_the_start() {
 
 /// The validators hear the same if the three are right, and the payer is slow like the other two.
 #[test]
-#[should_panic(expected = "the hold has expired early")]
-fn known_bug_a_fast_minority_cuts_short_a_hold_that_is_placed_while_it_dates_the_blocks() {
-    run(Setup::new("panel", 7), |cluster| {
+fn a_fast_minority_cuts_short_no_hold_that_is_offered_while_it_dates_the_blocks() {
+    on_every_protocol(7, |cluster| {
         come_back_with(cluster, &[40, 40, 40, 0, 0]);
         cluster.run_for(seconds(3));
-        place_hold(cluster, seconds(60));
+        let time = cluster.true_wall_clock().max(cluster.newest().time);
+        let hold = send(cluster, time, Operation::Hold { until: time + seconds(60) });
         cluster.run_for(seconds(45));
-        assert_eq!(cluster.witness.books.held(), 1, "the hold has expired early");
+        assert!(!cluster.witness.books.has_seen(Outcome::Released), "the hold has expired early");
+        assert!(cluster.take_refusal(&hold) && !cluster.is_final(&hold), "the hold is not busy");
     });
 }
 
 #[test]
-#[should_panic(expected = "the hold has expired early")]
-fn known_bug_a_restart_forgets_that_a_fast_minority_has_dated_the_blocks() {
+fn a_restart_remembers_that_a_fast_minority_has_dated_the_blocks() {
     run(Setup::new("panel", 7), |cluster| {
         place_hold(cluster, seconds(120));
         let deadline = cluster.newest().due().unwrap();
@@ -332,8 +347,7 @@ fn known_bug_a_restart_forgets_that_a_fast_minority_has_dated_the_blocks() {
 
 /// The validators hear the same after a short outage, if the three are right and the other two are fast.
 #[test]
-#[should_panic(expected = "the hold was accepted")]
-fn known_bug_slow_clocks_that_are_most_of_a_bare_quorum_let_a_hold_be_accepted_late() {
+fn slow_clocks_that_are_most_of_a_bare_quorum_let_no_hold_be_accepted_late() {
     run(Setup::new("panel", 7), |cluster| {
         let accept = place_hold(cluster, seconds(120));
         go_down_for_ten_minutes(cluster);

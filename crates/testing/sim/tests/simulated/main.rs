@@ -11,6 +11,7 @@ mod catch_up;
 mod catch_up_under_load;
 mod censorship;
 mod claims;
+mod clock_waits;
 mod clocks;
 mod conspiracies;
 mod crash_epochs;
