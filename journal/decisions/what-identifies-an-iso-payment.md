@@ -1,5 +1,7 @@
 # What identifies an ISO 20022 payment
 
+This is the rule of release 0.8.0. [The directory now states each bank's history](the-directory-states-each-banks-history.md), which replaces all that it infers.
+
 Every earlier fix asked the directory whose payment a line is. But accounts and BICs pass from bank to bank, and a standby may never have
 had the old directory. So each fix left a case, or made one. This page replaces them with one rule.
 

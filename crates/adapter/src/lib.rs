@@ -29,4 +29,5 @@ mod service;
 mod tag;
 mod time;
 
+pub use iso::export_directory;
 pub use service::{Options, Service, StartError};

@@ -111,12 +111,6 @@ impl Service {
         writer
             .note_observers(&adapter.client.network().observers)
             .map_err(database::damaged(&data.join("index.db")))?;
-        if adapter.iso.has_banks() {
-            writer.keep_likenesses_of_returns().map_err(database::damaged(&data.join("index.db")))?;
-        }
-        if adapter.iso.needs_likenesses() {
-            writer.keep_likenesses().map_err(database::damaged(&data.join("index.db")))?;
-        }
         Ok(Self { adapter: Arc::new(adapter), server, writer, _lock: lock })
     }
 

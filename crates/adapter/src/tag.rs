@@ -3,6 +3,7 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::{Digest, LineDetail, Operation};
 use uuid::Uuid;
 
@@ -10,7 +11,7 @@ use crate::problem::{Result, require};
 
 const KEY_BYTES_MAX: usize = 200;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Tag(pub [u8; 16]);
 
 impl Tag {

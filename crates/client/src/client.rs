@@ -275,6 +275,11 @@ impl Client {
         &self.shared.network
     }
 
+    /// Whether the client has seen that the network has activated this `version` of the ledger, or a later one.
+    pub fn has_reached(&self, version: FormatVersion) -> bool {
+        self.shared.chain.has_reached(version, self.generation())
+    }
+
     pub fn network_id(&self) -> &NetworkId {
         &self.shared.id
     }

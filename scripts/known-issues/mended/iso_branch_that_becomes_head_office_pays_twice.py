@@ -1,7 +1,4 @@
-"""The guide says: "A new BIC counts as the same bank if it takes over an account or a clearing id in the
-very change that drops the old BIC." A bank pays under a TxId, gets a new BIC with the same account, and
-repeats. CONTROL=1: an unrelated new BIC.
-"""
+"""A bank pays under a TxId, gets a new BIC with the same account, and repeats. CONTROL=1: an unrelated new BIC."""
 
 import os
 
@@ -12,7 +9,8 @@ OLD, *STEPS = os.environ.get("BICS", "AAAADEFF123 " + ("NNNNDEFFXXX" if CONTROL 
 with Net(4, *FLAGS, port=7400) as net:
 
     def directory(bic):
-        return listing(bic, 8080, EUR=0) + listing(B, 8081, EUR=1)
+        former = [OLD, *STEPS][: [OLD, *STEPS].index(bic)]
+        return listing(bic, 8080, f"former_bics = {former}", EUR=0) + listing(B, 8081, EUR=1)
 
     a, b = (IsoBank(net, m, 8080 + m, directory(OLD)).start() for m in (0, 1))
     for first in (

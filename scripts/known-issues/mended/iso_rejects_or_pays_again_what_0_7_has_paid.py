@@ -15,7 +15,8 @@ from net import BINARY, Net, expect, need
 
 
 def directory(first, bic, second):
-    member = listing(bic, 8080, 'clearing_ids = ["0210"]', EUR=second)
+    former = "" if bic == C else f'former_bics = ["{C}"]'
+    member = listing(bic, 8080, f'clearing_ids = ["0210"]\n{former}', EUR=second)
     return listing(A, 8080, EUR=first) + listing(B, 8081, EUR=9) + member
 
 

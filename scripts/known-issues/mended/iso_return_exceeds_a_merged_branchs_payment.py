@@ -21,7 +21,7 @@ with Net(4, *FLAGS, port=7400) as net:
     ):
         need(a.send(pacs009(payer, B, amount, tx=tx))["status"] == "ACSC", "no payment")
     for bank in () if CONTROL else (a, b):
-        bank.stop(), bank.list(listing(A, 8080, EUR=0) + payee), bank.start()
+        bank.stop(), bank.list(listing(A, 8080, f"former_bics = {[A, BRANCH]}", EUR=0) + payee), bank.start()
     large, small = (b.send(pacs004(B, BRANCH, "100.00", original(tx=tx), return_id="R" + tx)) for tx in "12")
     figure = f"100.00 of the 500.00: {said(large)}; 100.00 of the 10.00: {said(small)}"
     expect(large["status"] != "RJCT" and small["status"] != "ACSC", figure)

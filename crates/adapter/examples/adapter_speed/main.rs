@@ -66,7 +66,8 @@ async fn main() {
     let entry = |bic, member| {
         format!("[[banks]]\nbic = '{bic}'\naccounts.EUR = {member}\nadapter = 'http://{}'\n", address(member))
     };
-    let (directory, began) = (entry("AAAADEFF", 0) + &entry("BBBBFRPP", 1), Instant::now());
+    let (directory, began) =
+        (["full_history = true\n", &entry("AAAADEFF", 0), &entry("BBBBFRPP", 1)].concat(), Instant::now());
     let start = async |member| {
         Arc::new(Bank::start(&binary, folder.path(), member, &address(member), &directory).await)
     };

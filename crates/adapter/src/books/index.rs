@@ -30,6 +30,8 @@ const TABLES: &str = "
     CREATE INDEX IF NOT EXISTS by_key ON lines (key) WHERE key IS NOT NULL;
     CREATE INDEX IF NOT EXISTS by_tag ON lines (tag) WHERE tag IS NOT NULL;
     CREATE INDEX IF NOT EXISTS by_hold ON lines (hold) WHERE hold IS NOT NULL;
+    DROP INDEX IF EXISTS by_likeness;
+    DROP INDEX IF EXISTS returns_by_likeness;
     CREATE TABLE IF NOT EXISTS unread (base INTEGER NOT NULL, time INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS undone_rejections (key INTEGER NOT NULL, tip INTEGER NOT NULL, payment BLOB NOT NULL);
     CREATE INDEX IF NOT EXISTS rejections_by_key ON undone_rejections (key);

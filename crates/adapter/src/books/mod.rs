@@ -8,7 +8,6 @@ pub mod follower;
 pub mod index;
 pub mod index_writer;
 pub mod labels;
-mod likeness;
 mod past;
 pub mod payment;
 pub mod proof;

@@ -4,10 +4,11 @@
 use switchyard_types::{Line, Operation};
 
 use super::directory::Directory;
-use super::evidence::{Evidence, Party};
 use super::keys::{Identity, return_key};
 use super::mention::{About, Mention, NOT_PROVIDED};
-use super::message::{Ids, Instruction};
+use super::message::Ids;
+use super::parties::{Evidence, Party};
+use super::summary::Summary;
 use crate::money::Unit;
 use crate::tag::Tag;
 
@@ -18,18 +19,12 @@ pub fn may_be(named: &str, actual: &str) -> bool {
 
 impl Ids {
     /// Whether these may be the ids of a payment from `payer` with this `line`, and with this `message` if that is at hand.
-    pub fn fit(
-        &self,
-        directory: &Directory,
-        payer: &str,
-        line: &Line,
-        message: Option<&Instruction>,
-    ) -> bool {
-        let place = self.tags(directory, payer).iter().position(|tag| Some(tag.0) == line.detail.tag);
-        // Under a tag of an earlier directory, only the message tells a branch from its head office.
+    pub fn fit(&self, directory: &Directory, payer: &str, line: &Line, message: Option<&Summary>) -> bool {
+        let has_tag = self.tags(directory, payer).iter().any(|tag| Some(tag.0) == line.detail.tag);
+        // Under another bank's tag, only the message tells a branch from its head office.
         let is_payers = match message.filter(|_| self.uetr.is_none()) {
-            Some(message) => place.is_some() && directory.is_one_bank(payer, message.first_payer()),
-            None => place == Some(0),
+            Some(message) => has_tag && directory.is_one_bank(payer, message.first_payer()),
+            None => self.has_own_tag(directory, payer, line),
         };
         is_payers && may_be(self.reference(), &line.transfer.reference)
     }
@@ -100,7 +95,7 @@ impl Mention {
     }
 
     /// Whether a line without a UETR has the tag of a bank that is named.
-    pub fn fits_tag(&self, directory: &Directory, line: &Line, message: Option<&Instruction>) -> bool {
+    pub fn fits_tag(&self, directory: &Directory, line: &Line, message: Option<&Summary>) -> bool {
         self.ids.uetr.is_some() || self.banks().any(|bank| self.ids.fit(directory, bank, line, message))
     }
 
@@ -136,7 +131,7 @@ impl Mention {
             }
         };
         // A repeat may have a new `MsgId`, so that counts only where the key may have been used again.
-        let has_ids = |message: &Instruction| {
+        let has_ids = |message: &Summary| {
             may_be(&ids.transaction, &message.ids.transaction)
                 && may_be(&ids.instruction, &message.ids.instruction)
                 && (ids.uetr.is_some() || may_be(&origin.id, &message.message_id))

@@ -2,8 +2,8 @@
 
 use switchyard_client::HoldAnswer;
 
-use super::evidence::Party;
 use super::mention::{About, Mention};
+use super::parties::Party;
 use super::search::another_payment;
 use super::status::Status;
 use crate::books::booked::Booked;

@@ -31,17 +31,17 @@ impl Adapter {
                     .map(|its| its.booked)
                     .find(|its| its.hold == row.hold);
             }
-            // Only the hold's line shows whether the tag is a UETR.
-            let is_in_doubt = first.is_none() && lacks_hold(row, placings);
+            // Only the mark of the payer's line shows that its tag is a UETR. Release 0.7.0 has set none.
+            let lacks_line = first.is_none() && lacks_hold(row, placings);
             let first = first.unwrap_or_else(|| Booked::from(row.clone()));
-            let (text, uetr) = (self.text_of(&first)?, tag.to_string());
-            let has_text = text.is_some();
-            all.push(match text.filter(|text| may_be_cut(&row.line) || !text.contains(&uetr)) {
-                Some(text) => self.iso.for_callers.instruction(text).await.ok().map(|message| message.ids),
-                None if is_in_doubt && !has_text || mark::lacks_uetr(first.id) && first.has_message() => {
-                    Some(Ids { end_to_end: whole_reference(&row.line).into(), ..Ids::default() })
-                }
-                None => None,
+            let is_uetr = mark::is_marked(&first.id.0) && !mark::lacks_uetr(first.id);
+            let is_in_doubt = lacks_line || first.has_message() && !is_uetr;
+            all.push(match self.text_of(&first)? {
+                Some(text) if !may_be_cut(&row.line) && text.contains(&tag.to_string()) => None,
+                _ => self.evidence(first).await?.message.map(|message| message.ids).or_else(|| {
+                    is_in_doubt
+                        .then(|| Ids { end_to_end: whole_reference(&row.line).into(), ..Ids::default() })
+                }),
             });
             tokio::task::consume_budget().await;
         }

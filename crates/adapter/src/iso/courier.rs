@@ -32,8 +32,7 @@ pub const REDELIVERY_PATH: &str = "/v1/peer/redeliveries";
 pub const REMINDER_PATH: &str = "/v1/peer/reminders";
 pub const RECALL_PATH: &str = "/v1/peer/recalls";
 pub const RECALLED_PATH: &str = "/v1/peer/recalled";
-pub const BICS_PATH: &str = "/v1/peer/bics";
-pub const OWNERSHIP_PATH: &str = "/v1/peer/ownerships";
+pub const SUMMARY_PATH: &str = "/v1/peer/summaries";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
 const ANSWER_BYTES_MAX: usize = 16 << 10;
 const FAILURES_LOGGED_MAX: usize = 16;
@@ -128,26 +127,8 @@ impl Courier {
         }
     }
 
-    pub async fn hand_back(&self, recalled: Bytes) {
-        self.post(RECALLED_PATH, recalled).await;
-    }
-
-    /// Those that the other adapter knows. One of release 0.7.0 gives none.
-    pub async fn bics_of(&self, question: Bytes) -> Vec<String> {
-        let response = loop {
-            match self.send(BICS_PATH, question.clone()).await {
-                Ok(response) if !response.status().is_server_error() => break response,
-                _ => sleep(RETRY_PAUSE).await,
-            }
-            self.hang_up(RETRY_PAUSE).await;
-        };
-        let body = Limited::new(response.into_body(), ANSWER_BYTES_MAX).collect().await;
-        body.ok().and_then(|body| borsh::from_slice(&body.to_bytes()).ok()).unwrap_or_default()
-    }
-
-    /// Whether the other adapter [bears witness](super::witnesses). One of release 0.7.0 does not.
-    pub async fn confirms(&self, ownership: Bytes) -> bool {
-        self.post(OWNERSHIP_PATH, ownership).await
+    pub async fn hand_back(&self, path: &str, recalled: Bytes) {
+        self.post(path, recalled).await;
     }
 
     /// Tries until the other adapter itself has answered, and says whether it has agreed.

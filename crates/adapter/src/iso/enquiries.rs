@@ -3,9 +3,9 @@
 use futures_util::future::try_join_all;
 use switchyard_types::AccountId;
 
-use super::evidence::{Evidence, Party};
 use super::keys::Identity;
 use super::mention::{About, Mention};
+use super::parties::{Evidence, Party};
 use super::search::{CANDIDATES_MAX, another_payment};
 use super::status::Status;
 use crate::books::booked::Booked;
@@ -36,11 +36,6 @@ impl Adapter {
             Incomplete,
             "name a pacs.008, a pacs.009 or a pacs.004 in the transaction's OrgnlMsgNmId"
         );
-        if let Some(payer) = mention.sender.as_ref().or(mention.debtor_agent.as_ref())
-            && let Some(payee) = mention.receiver.as_ref().or(mention.creditor_agent.as_ref())
-        {
-            self.iso.directory.learn_bics(&mention.ids, payer, payee).await;
-        }
         let identities = mention.identities(&self.iso.directory);
         require!(!identities.is_empty(), Incomplete, "without OrgnlUETR, give OrgnlTxRef/DbtrAgt");
         let (payers, may_be_sent) = self.possible_payers(caller, mention).await?;
@@ -157,8 +152,7 @@ impl Adapter {
         }
         for identity in identities.iter().filter(|_| may_be_sent && ids.uetr.is_some()) {
             for old in self.retired_payments(identity.key).await? {
-                has_unclaimed |=
-                    !old.is_rejected() && !self.is_no_banks(&self.evidence(old.first).await?).await?;
+                has_unclaimed |= !old.is_rejected() && self.iso.directory.knows(old.payer());
             }
         }
         let advice = "a payment has this UETR or TxId, and the adapter cannot tell whether it is your bank's. See your statements";
@@ -198,8 +192,7 @@ impl Adapter {
             }
             Ok([sent, came])
         };
-        let (mut lines, payee) =
-            (Lines::default(), mention.receiver.as_deref().or(mention.creditor_agent.as_deref()));
+        let mut lines = Lines::default();
         for (side, found) in self.read_fresh(read).await?.into_iter().enumerate() {
             for booked in found {
                 if !self.is_members(Party::of(&booked.line.transfer)[side].account).await? {
@@ -207,14 +200,14 @@ impl Adapter {
                 }
                 let counts = booked.outcome.is_success() && self.still_counts(&mention.ids, &booked);
                 let (evidence, own) = match side {
-                    0 => (self.evidence_of_sent(booked, payee).await?, &mut lines.sent),
+                    0 => (self.evidence_of_sent(booked).await?, &mut lines.sent),
                     _ => (self.evidence(booked).await?, &mut lines.came),
                 };
                 let party = evidence.parties(&self.iso.directory)[side];
                 if self.acts_for(caller, party).await? {
                     own.push(evidence);
                 } else if counts && party.present.is_none() {
-                    lines.has_unclaimed |= side == 1 || !self.is_no_banks(&evidence).await?;
+                    lines.has_unclaimed |= side == 1 || self.iso.directory.knows(party.account);
                 }
             }
         }

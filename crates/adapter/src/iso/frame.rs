@@ -23,10 +23,6 @@ pub struct Frame {
 }
 
 impl Frame {
-    pub fn has_date(&self) -> bool {
-        self.terms.contains("IntrBkSttlmDt")
-    }
-
     /// Of the message whose transactions are the children of `root` with the name `transaction`.
     pub fn of(root: Node, transaction: &str, rules: Rules) -> Result<Self> {
         let (name, namespace) = (root.tag_name().name(), namespace_of(root));

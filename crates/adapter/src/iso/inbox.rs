@@ -33,7 +33,11 @@ const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS compared (place BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS missing (number INTEGER PRIMARY KEY, payer INTEGER NOT NULL, line BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS doubted (time INTEGER NOT NULL);
-    CREATE INDEX IF NOT EXISTS by_payer ON missing (payer)";
+    CREATE INDEX IF NOT EXISTS by_payer ON missing (payer);
+    CREATE INDEX IF NOT EXISTS by_booked ON missing (substr(line, 9))";
+/// Release 0.8.0 has other queues. This sets the note of the compared accounts apart from its own, so that it makes them anew.
+const QUEUES_FORMAT: u8 = 2;
+const _: () = assert!(size_of::<GenerationMark>() == 8, "`by_booked` skips a line's generation");
 const LAST_NUMBER: &str = "SELECT coalesce(max(number), 0) FROM letters";
 /// A page looks at so many of all callers' letters.
 const PAGE_LETTERS_MAX: usize = 500;
@@ -58,23 +62,17 @@ pub struct Compared {
     pub height: Height,
 }
 
-/// The missing lines for which the adapter of one account is asked.
+/// The missing lines from one account.
 #[derive(Clone, Copy)]
-pub enum Queue {
-    From(AccountId),
-    /// From unknown accounts at the same member, or from this account to unknown ones. Most never had a message, so they must not hold up the bank's own.
-    Beside(AccountId),
-    /// From a member at which no listed bank has an account, so that no adapter can be asked.
-    Unasked,
+pub struct Queue {
+    pub from: AccountId,
+    /// They were so old at their first comparison that their letters may have come, and have been dropped.
+    pub is_uncertain: bool,
 }
 
 impl Queue {
     fn number(self) -> i64 {
-        match self {
-            Self::From(account) => account.0.into(),
-            Self::Beside(account) => !i64::from(account.0),
-            Self::Unasked => i64::MIN,
-        }
+        i64::from(self.is_uncertain) << u32::BITS | i64::from(self.from.0)
     }
 }
 
@@ -82,7 +80,7 @@ pub enum Change {
     /// With the `TxId` of a hold that also has a UETR.
     Add(Box<Letter>, Option<String>),
     /// The comparison has come this far, and has found these further lines without letters.
-    Compared(Compared, Vec<(Queue, Proved)>),
+    Compared(Compared, Vec<Proved>),
     NoLongerMissing(i64),
     /// The index begins after this block.
     ForgetMissing(Height),
@@ -94,18 +92,18 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    /// The comparison covers only the directory's `accounts`, so it begins again if those have changed.
+    /// The comparison covers only the directory's `accounts`, so it begins again if those have changed. What it has
+    /// listed stays.
     pub fn open(data: &Path, keeping: Duration, accounts: &BTreeSet<AccountId>) -> Result<Self, FileError> {
-        let (path, accounts) = (data.join("inbox.db"), encode(accounts));
+        let (path, accounts) = (data.join("inbox.db"), encode(&(accounts, QUEUES_FORMAT)));
         let mut database = database::open(&path, SETTINGS, TABLES)?;
         let prepare = |transaction: &Transaction| {
             if !transaction
                 .prepare("SELECT * FROM compared_accounts WHERE accounts = ?")?
                 .exists([&accounts])?
             {
-                transaction.execute_batch(
-                    "DELETE FROM compared; DELETE FROM missing; DELETE FROM doubted; DELETE FROM compared_accounts",
-                )?;
+                requeue(transaction)?;
+                transaction.execute_batch("DELETE FROM compared; DELETE FROM compared_accounts")?;
                 transaction.execute("INSERT INTO compared_accounts VALUES (?)", [&accounts])?;
             }
             transaction.query_row(LAST_NUMBER, [], |row| row.get(0))
@@ -143,19 +141,11 @@ impl Inbox {
             .query(sql, params![queue.number(), below, most], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
     }
 
-    /// The next lines from any payer that are listed as missing, with their numbers.
-    pub fn missing_after(&self, number: i64) -> Result<Vec<(i64, Proved)>> {
-        let sql = "SELECT number, line FROM missing WHERE number > ? ORDER BY number LIMIT ?";
-        Ok(self
-            .readers
-            .query(sql, [number, PAGE_LETTERS_MAX as i64], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
-    }
-
-    /// A missing line up to this time may have had its letter, which was dropped before the two were compared.
-    pub fn doubted_until(&self) -> Result<Timestamp> {
-        let time: Vec<i64> =
-            self.readers.query("SELECT coalesce(max(time), 0) FROM doubted", [], |row| row.get(0))?;
-        Ok(Timestamp(time[0] as u64))
+    /// The next lines from any payer that are listed as missing, each with its number and whether it is uncertain.
+    pub fn missing_after(&self, number: i64) -> Result<Vec<(i64, Proved, bool)>> {
+        let sql = "SELECT number, line, payer >> 32 FROM missing WHERE number > ? ORDER BY number LIMIT ?";
+        let read = |row: &rusqlite::Row| Ok((row.get(0)?, decode(row, 1)?, row.get(2)?));
+        Ok(self.readers.query(sql, [number, PAGE_LETTERS_MAX as i64], read)?)
     }
 
     pub fn has(&self, booked: &Booked) -> Result<bool> {
@@ -248,14 +238,7 @@ impl Store {
                 Change::Compared(compared, missing) => {
                     run(transaction, "DELETE FROM compared", &[])?;
                     run(transaction, "INSERT INTO compared VALUES (?)", params![encode(compared)])?;
-                    self.note_doubts(transaction, missing)?;
-                    for (queue, proved) in missing {
-                        run(
-                            transaction,
-                            "INSERT INTO missing VALUES (NULL, ?, ?)",
-                            params![queue.number(), encode(proved)],
-                        )?;
-                    }
+                    self.list(transaction, missing)?;
                 }
                 Change::NoLongerMissing(number) => {
                     run(transaction, "DELETE FROM missing WHERE number = ?", &[number])?
@@ -267,14 +250,11 @@ impl Store {
         self.prune(transaction, time::ago(self.keeping, block_time), changes.len() + PRUNING_LEAD_LETTERS)
     }
 
-    /// Each new letter drops those that are `keep_days` older.
-    fn note_doubts(&self, transaction: &Transaction, missing: &[(Queue, Proved)]) -> rusqlite::Result<()> {
+    /// Each new letter drops those that are `keep_days` older. A line that is listed already keeps its queue.
+    fn list(&self, transaction: &Transaction, missing: &[Proved]) -> rusqlite::Result<()> {
         let newest: i64 = transaction.prepare_cached(LAST_NUMBER)?.query_row([], |row| row.get(0))?;
         let kept_from = time::ago(self.keeping, Timestamp(newest as u64));
-        let times = missing.iter().map(|(_, proved)| proved.booked.time);
-        let Some(last) = times.filter(|time| *time < kept_from).max() else { return Ok(()) };
-        run(transaction, "DELETE FROM doubted WHERE time <= ?", params![last.0 as i64])?;
-        run(transaction, "INSERT INTO doubted VALUES (?)", params![last.0 as i64])
+        missing.iter().try_for_each(|proved| list(transaction, proved, proved.booked.time < kept_from))
     }
 
     fn add(
@@ -314,6 +294,31 @@ impl Store {
     }
 }
 
+fn list(transaction: &Transaction, proved: &Proved, is_uncertain: bool) -> rusqlite::Result<()> {
+    let (line, renew) =
+        (encode(proved), "UPDATE missing SET line = ?1 WHERE substr(line, 9) = substr(?1, 9)");
+    if transaction.prepare_cached(renew)?.execute([&line])? > 0 {
+        return Ok(());
+    }
+    let queue = Queue { from: proved.booked.line.transfer.from, is_uncertain };
+    run(transaction, "INSERT INTO missing VALUES (NULL, ?, ?)", params![queue.number(), line])
+}
+
+/// Brings the rows of release 0.8.0 into today's queues. It has listed a line once for each adapter that it asked, and has noted up to
+/// which time lines are uncertain.
+fn requeue(transaction: &Transaction) -> rusqlite::Result<()> {
+    let doubted: i64 =
+        transaction.query_row("SELECT coalesce(max(time), 0) FROM doubted", [], |row| row.get(0))?;
+    let all: Vec<(i64, Proved)> = transaction
+        .prepare("SELECT payer, line FROM missing ORDER BY number")?
+        .query_map([], |row| Ok((row.get(0)?, decode(row, 1)?)))?
+        .collect::<Result<_, _>>()?;
+    transaction.execute_batch("DELETE FROM missing; DELETE FROM doubted")?;
+    all.iter().try_for_each(|(queue, proved)| {
+        list(transaction, proved, *queue > u32::MAX.into() || proved.booked.time.0 as i64 <= doubted)
+    })
+}
+
 fn forget_missing(transaction: &Transaction, base: Height) -> rusqlite::Result<()> {
     let mut oldest =
         transaction.prepare_cached("SELECT number, line FROM missing ORDER BY number LIMIT ?")?;
@@ -325,4 +330,52 @@ fn forget_missing(transaction: &Transaction, base: Height) -> rusqlite::Result<(
     }
     drop(rows);
     run(transaction, "DELETE FROM missing WHERE number <= ?", &[&last])
+}
+
+#[cfg(test)]
+mod tests {
+    use switchyard_types::{LineDetail, Outcome, SubmissionId, Transfer};
+
+    use super::*;
+
+    fn line(number: u32) -> Proved {
+        let transfer = Transfer { from: AccountId(7), to: AccountId(1), amount: 1, reference: String::new() };
+        let booked = Booked {
+            height: Height(number.into()),
+            time: Timestamp(number.into()),
+            index: 0,
+            id: SubmissionId([0; 16]),
+            line: Line { transfer, detail: LineDetail::default() },
+            outcome: Outcome::Settled,
+            hold: None,
+        };
+        Proved { generation: GenerationMark([0; 8]), booked }
+    }
+
+    #[test]
+    fn the_missing_lines_of_release_0_8_0_stay_listed_once_each() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut database = database::open(&folder.path().join("inbox.db"), SETTINGS, TABLES).unwrap();
+        let fill = |transaction: &Transaction| {
+            for (queue, number) in [(7, 1), (-1, 2), (-5, 2), (i64::MIN, 3)] {
+                run(
+                    transaction,
+                    "INSERT INTO missing VALUES (NULL, ?, ?)",
+                    params![queue, encode(&line(number))],
+                )?;
+            }
+            run(transaction, "INSERT INTO doubted VALUES (1)", &[])
+        };
+        database.write(fill).unwrap();
+        drop(database);
+        let inbox = Inbox::open(folder.path(), Duration::ZERO, &BTreeSet::new()).unwrap();
+        let all = inbox.missing_after(0).unwrap();
+        let all =
+            Vec::from_iter(all.iter().map(|(_, its, is_uncertain)| (its.booked.height.0, *is_uncertain)));
+        assert_eq!(all, [(1, true), (2, false), (3, false)]);
+        assert_eq!(
+            inbox.missing(Queue { from: AccountId(7), is_uncertain: false }, i64::MAX, 9).unwrap().len(),
+            2
+        );
+    }
 }

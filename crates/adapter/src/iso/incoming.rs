@@ -11,7 +11,6 @@ use switchyard_types::*;
 use super::inbox::{Change, Letter};
 use super::message::Instruction;
 use super::standing::{Proved, generation_at};
-use super::witnesses::Ownership;
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::proof::Proof;
@@ -85,12 +84,13 @@ impl Adapter {
         require!(booked.outcome.is_success(), Forbidden, "the ledger has refused this payment");
         self.own(anyone, booked.line.transfer.to).await?;
         let instruction = self.iso.for_peers.instruction(message.clone()).await?;
-        let is_its_message = Tag::has_digest(&booked.line.detail, instruction.digest(&salt));
-        require!(is_its_message, Forbidden, "the receipt is that of another message");
+        let digest = instruction.digest_in(&booked.line.detail, &salt);
+        let digest =
+            digest.ok_or_else(|| Kind::Forbidden.because("the receipt is that of another message"))?;
         if instruction.envelope() != message {
             self.iso.for_peers.require_faithful(&instruction).await?;
         }
-        let filed = self.file(proved, &instruction, &salt).await;
+        let filed = self.file(proved, &instruction, digest).await;
         if let Some((problem, hold)) = filed.as_ref().err().zip(KnownHold::placed_by(booked))
             && problem.kind.is_refusal()
         {
@@ -99,7 +99,7 @@ impl Adapter {
         filed
     }
 
-    async fn file(&self, proved: &Proved, instruction: &Instruction, salt: &[u8; 32]) -> Result<()> {
+    async fn file(&self, proved: &Proved, instruction: &Instruction, digest: Digest) -> Result<()> {
         let booked = &proved.booked;
         let (payee, tag) = (booked.line.transfer.to, Tag(booked.line.detail.tag.unwrap_or_default()));
         let _claim = self.claims.take(Subject::Delivery(tag)).await?;
@@ -110,16 +110,15 @@ impl Adapter {
         let unit = self.unit_named(&Caller::of_all_accounts(), payee, &instruction.currency).await?;
         let (_, until) = booked.placed_hold().unwrap_or_default();
         let directory = &self.iso.directory;
-        if !instruction.identities(directory).iter().any(|identity| identity.is_of(&booked.line)) {
-            directory.learn_bics(&instruction.ids, instruction.first_payer(), &instruction.payer).await;
-        }
-        let identities = instruction.identities(directory);
-        let Transfer { from, to, .. } = booked.line.transfer;
-        let were_theirs = self.were_theirs(instruction, booked, salt).await;
-        let accounts = if were_theirs { [from, to] } else { instruction.accounts(directory)? };
-        let identity =
-            *identities.iter().find(|identity| identity.is_of(&booked.line)).unwrap_or(&identities[0]);
-        let fits = instruction.line(accounts, identity, unit, salt, until)? == booked.line;
+        let (identities, Transfer { from, to, .. }) =
+            (instruction.identities(directory), &booked.line.transfer);
+        let gave = |bank: &str, account| directory.gave(bank, account, booked.time);
+        let were_theirs = gave(&instruction.payer, *from) && gave(&instruction.payee, *to);
+        let accounts = if were_theirs { [*from, *to] } else { instruction.accounts(directory)? };
+        let fits = match identities.into_iter().find(|identity| identity.is_of(&booked.line)) {
+            Some(identity) => instruction.line(accounts, identity, unit, digest, until)? == booked.line,
+            None => false,
+        };
         require!(fits, Mismatch, "the line has other accounts or another amount than its message");
         // A bank answers by UETR, so only one hold may have that. One that a recovery has undone may come
         // again, but unchanged, since the bank may still answer its first message.
@@ -144,25 +143,6 @@ impl Adapter {
         let letter = Letter { proved: proved.clone(), message: instruction.alone(), header };
         let has_both = booked.placed_hold().is_some() && ids.uetr.is_some() && !ids.transaction.is_empty();
         self.iso.inbox.change(Change::Add(letter.into(), has_both.then(|| ids.transaction.clone()))).await
-    }
-
-    /// Whether the line's accounts were those of the banks that its message names. Only for money that has moved does it ask others.
-    async fn were_theirs(
-        &self,
-        Instruction { payer, payee, .. }: &Instruction,
-        booked: &Booked,
-        salt: &[u8; 32],
-    ) -> bool {
-        let (directory, Transfer { from, to, .. }) = (&self.iso.directory, &booked.line.transfer);
-        let (time, is_settled) = (booked.time, booked.outcome == Outcome::Settled);
-        let is_witnessed = async |bank: &str, account| {
-            is_settled && self.is_witnessed(&Ownership { bank: bank.into(), account, time }, *from).await
-        };
-        (directory.gave(payee, *to, time) || is_witnessed(payee, *to).await)
-            && (directory.gave(payer, *from, time)
-                // The bank's own adapter may vouch for an account that this one has never had in its directory.
-                || is_settled && self.is_vouched_for(payer, booked, salt).await == Ok(true)
-                || is_witnessed(payer, *from).await)
     }
 
     /// An adapter that has just started knows of none, and so cannot tell which of its letters stand.

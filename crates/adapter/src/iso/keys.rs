@@ -1,15 +1,16 @@
 //! The idempotency keys of messages.
 //!
-//! A `TxId` is unique only at its payer, so the key of a payment without a UETR includes the BIC of the payer's entry in the
-//! directory. A new directory can give the same payer another entry. So the adapter pays under today's key, but looks under
-//! every key that the message may have had.
+//! A `TxId` is unique only at its payer, so the key of a payment without a UETR includes a BIC. That is the bank's first one from
+//! version 5 of the ledger on, and was the one of the day before that. So the adapter looks under all that the bank has had.
 
 use std::collections::HashMap;
 
 use switchyard_types::Line;
 
-use super::directory::Directory;
+use super::directory::{Bank, Directory};
 use super::message::{Form, Ids, Instruction};
+use super::summary::Summary;
+use crate::problem::Result;
 use crate::tag::Tag;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -26,13 +27,22 @@ impl Identity {
 }
 
 impl Ids {
-    /// The tags that a payment from `payer` may have. The first is today's, if the payer is listed.
+    fn tag_under(&self, bic: &str) -> Tag {
+        let parts = [bic.as_bytes(), self.transaction.as_bytes()];
+        self.uetr.unwrap_or_else(|| Tag::derive("switchyard adapter 1 transaction", &parts))
+    }
+
+    /// The tags that a payment from `payer` may have. The first is that of its permanent id, if it is listed.
     pub fn tags(&self, directory: &Directory, payer: &str) -> Vec<Tag> {
-        let derive = |bic: String| {
-            Tag::derive("switchyard adapter 1 transaction", &[bic.as_bytes(), self.transaction.as_bytes()])
-        };
-        let bics = || directory.known_bics(payer).into_iter().chain(directory.heard_bics(payer));
-        self.uetr.map_or_else(|| bics().map(derive).collect(), |uetr| vec![uetr])
+        let bics = || directory.bearers(payer).into_iter().flat_map(|bank| &bank.history.bics);
+        self.uetr.map_or_else(|| bics().map(|bic| self.tag_under(bic)).collect(), |uetr| vec![uetr])
+    }
+
+    /// Whether the line has a tag of the very bank that `payer` stands for today.
+    pub fn has_own_tag(&self, directory: &Directory, payer: &str, line: &Line) -> bool {
+        let is_its = |tag: Tag| line.detail.tag == Some(tag.0);
+        let has_it = |bank: &Bank| bank.history.bics.iter().any(|bic| is_its(self.tag_under(bic)));
+        self.uetr.map_or_else(|| directory.bank(payer).is_ok_and(has_it), is_its)
     }
 }
 
@@ -40,7 +50,13 @@ pub fn return_key(original: Tag, id: &str) -> Tag {
     Tag::derive("switchyard adapter 1 return", &[&original.0, id.as_bytes()])
 }
 
-impl Instruction {
+impl Summary {
+    /// That of a new pacs.008 or pacs.009. Before version 5, an adapter of release 0.8.0 may know only today's BIC.
+    pub fn new_identity(&self, directory: &Directory, is_version_5: bool) -> Result<Identity> {
+        let bank = directory.bank(&self.payer)?;
+        Ok(self.identity(self.ids.tag_under(if is_version_5 { bank.history.id() } else { &bank.bic })))
+    }
+
     /// In the order of [`Ids::tags`].
     pub fn identities(&self, directory: &Directory) -> Vec<Identity> {
         self.ids.tags(directory, self.first_payer()).into_iter().map(|tag| self.identity(tag)).collect()

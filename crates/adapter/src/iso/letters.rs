@@ -13,7 +13,6 @@ use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::http::{Error, Json, Query, Shared};
 use crate::json::Following;
-use crate::paying::mark;
 use crate::problem::{Kind, Result};
 use crate::tag::Tag;
 use crate::time;
@@ -121,6 +120,8 @@ struct Missing {
 #[derive(Serialize, ToSchema)]
 pub struct MissingPage {
     payments: Vec<Missing>,
+    /// Those that are so old that their messages may have come, and have been dropped since. Look for them in your own records.
+    uncertain: Vec<Missing>,
     /// Give it as `after` to get the next page. The last page has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     next: Option<i64>,
@@ -143,28 +144,20 @@ pub async fn get_missing(
     caller: Caller,
     Query(query): Query<Paging>,
 ) -> Result<Json<MissingPage>> {
-    let (inbox, mut page) = (&adapter.iso.inbox, MissingPage { payments: Vec::new(), next: None });
+    let (inbox, mut page) =
+        (&adapter.iso.inbox, MissingPage { payments: Vec::new(), uncertain: Vec::new(), next: None });
     // Only the adapter that pays compares its inbox with the chain.
     adapter.in_time(adapter.tenure()).await?;
-    let (doubted_until, after, mut last) = (inbox.doubted_until()?, query.after.unwrap_or(0), None);
-    // A line has a row for each adapter that is asked for it, and those may begin on the page before.
-    for (number, proved) in inbox.missing_after(after.saturating_sub(1))? {
-        let is_repeat = last.replace(proved.clone()).as_ref() == Some(&proved);
-        if number == after {
-            continue;
-        }
-        let Booked { height, index, time, id, line, .. } = &proved.booked;
+    for (number, proved, is_uncertain) in inbox.missing_after(query.after.unwrap_or(0))? {
+        let Booked { height, index, time, line, .. } = &proved.booked;
         page.next = Some(number);
-        let is_banks = |account| adapter.iso.directory.couriers.contains_key(account);
-        let is_due = mark::is_marked(&id.0) || is_banks(&line.transfer.from) && is_banks(&line.transfer.to);
-        if is_due
-            && !is_repeat
-            && *time > doubted_until
+        if adapter.expects_letter(&proved.booked)
             && caller.lists(line.transfer.to)
             && proved.stands(&adapter.client)
             && !inbox.has(&proved.booked)?
         {
-            page.payments.push(Missing {
+            let list = if is_uncertain { &mut page.uncertain } else { &mut page.payments };
+            list.push(Missing {
                 tag: Tag(line.detail.tag.unwrap_or_default()).to_string(),
                 from: line.transfer.from.0,
                 to: line.transfer.to.0,

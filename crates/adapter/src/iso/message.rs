@@ -3,12 +3,14 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use roxmltree::Node;
 
 use super::copy::{ESCAPE_BYTES_MAX, Part, essence};
 use super::date::{SettlementDate, zone_of};
 use super::frame::{Frame, TOTALS};
 use super::mention::{Mention, mentions};
+use super::summary::Summary;
 use super::xml::{self, Element, Rules};
 use crate::money::Decimal;
 use crate::problem::{Kind, Result, require};
@@ -34,7 +36,7 @@ pub enum Message {
     Answers(Vec<Mention>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Form {
     /// A pacs.008, which is held until the payee answers.
     Instant,
@@ -45,7 +47,7 @@ pub enum Form {
 }
 
 /// A payment's identifiers. A return has those of its original.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Ids {
     pub instruction: String,
     pub end_to_end: String,
@@ -55,19 +57,11 @@ pub struct Ids {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Instruction {
-    pub form: Form,
-    pub ids: Ids,
-    /// A bank, by its BIC or its id in a clearing system.
-    pub payer: String,
-    pub payee: String,
+    pub summary: Summary,
     pub amount: Decimal,
-    pub currency: String,
     pub date: Option<SettlementDate>,
     /// The day of its `CreDtTm`.
     pub created: Option<SettlementDate>,
-    /// Its `DbtrAgt` and its `CdtrAgt`.
-    pub end_agents: [Option<String>; 2],
-    pub message_id: String,
     /// What its digest covers of its element.
     pub essence: String,
     /// Its whole element.
@@ -161,7 +155,7 @@ fn payments<'a>(
     let creation = header.text("CreDtTm").ok().flatten().unwrap_or_default();
     let zone = zone_of(&creation);
     let created = creation.get(..10).and_then(|day| SettlementDate::parse(day, zone).ok());
-    let mut copied = 0;
+    let (mut copied, terms_hash) = (0, blake3::hash(frame.terms.as_bytes()).into());
     let read = |one: Element<'a>| {
         let party = |role: &Role, others| {
             role.bank(one, others)?
@@ -178,7 +172,8 @@ fn payments<'a>(
         let date = one.text("IntrBkSttlmDt")?;
         let date = date.as_ref().or(shared_date.as_ref());
         let date = date.map(|text| SettlementDate::parse(text, zone)).transpose();
-        Ok(Instruction {
+        let essence = essence(whole)?;
+        let summary = Summary {
             form: match family {
                 "pacs.008" => Form::Instant,
                 "pacs.009" => Form::Transfer,
@@ -189,14 +184,19 @@ fn payments<'a>(
             ids: ids(one, if is_return { "Orgnl" } else { "PmtId/" })?,
             payer: party(&instructing, payers)?,
             payee: party(&instructed, payees)?,
-            amount: Decimal::parse(&one.required(amount)?)?,
             currency: currency(one.at(amount)?, rules)?.unwrap_or_default().into(),
-            date: date?,
-            created,
             end_agents: ["DbtrAgt", "CdtrAgt"]
                 .map(|path| agent(one, path).ok()?.filter(|name| !name.is_empty())),
             message_id: message_id.into(),
-            essence: essence(whole)?,
+            terms_hash,
+            essence_hash: blake3::hash(essence.as_bytes()).into(),
+        };
+        Ok(Instruction {
+            summary,
+            amount: Decimal::parse(&one.required(amount)?)?,
+            date: date?,
+            created,
+            essence,
             contents,
             frame: frame.clone(),
         })

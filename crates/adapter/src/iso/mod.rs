@@ -10,10 +10,7 @@ mod date;
 mod decoder;
 mod directory;
 mod enquiries;
-mod evidence;
-mod former;
 mod frame;
-mod hearsay;
 mod inbox;
 mod incoming;
 mod interrupted;
@@ -21,21 +18,24 @@ mod keys;
 mod letters;
 mod mention;
 mod message;
+mod old_peers;
 mod outbox;
 mod outgoing;
+mod parties;
 mod peer_trust;
 mod recall;
 mod reminders;
 mod repeats;
 mod returns;
 mod routes;
+mod salts;
 mod search;
 mod standing;
 mod status;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod turns;
-mod witnesses;
 mod xml;
 
 use std::path::Path;
@@ -44,12 +44,12 @@ use borsh::BorshSerialize;
 use switchyard_client::{FileError, key_file};
 use switchyard_types::{AccountId, encode};
 
+pub use self::directory::export_directory;
 use self::message::{Form, Instruction};
 pub use self::routes::routes;
 use crate::books::booked::Booked;
 use crate::config::Config;
-use crate::paying::mark::Mark;
-use crate::tag::Tag;
+use crate::paying::mark::{self, Mark};
 
 pub struct Iso {
     directory: directory::Directory,
@@ -62,7 +62,6 @@ pub struct Iso {
     for_refused: decoder::Decoder,
     recalls: recall::Recalls,
     turns: turns::Turns,
-    witnesses_turns: witnesses::Turns,
     certified: incoming::Certified,
     /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
     secret: [u8; 32],
@@ -86,61 +85,48 @@ impl Iso {
             }
         };
         Ok(Self {
-            inbox: inbox::Inbox::open(data, config.keeping(), &directory.couriers.keys().copied().collect())?,
-            outbox: outbox::Outbox::open(data)?,
+            inbox: inbox::Inbox::open(data, config.keeping(), &directory.accounts())?,
+            outbox: outbox::Outbox::open(data, config.keeping())?,
             directory,
             for_callers: Default::default(),
             for_peers: Default::default(),
             for_refused: decoder::Decoder::with_threads(1),
             recalls: Default::default(),
             turns: Default::default(),
-            witnesses_turns: Default::default(),
             certified: Default::default(),
             secret,
         })
     }
 
-    pub fn has_banks(&self) -> bool {
-        !self.directory.is_empty()
-    }
-
-    /// Whether it looks for payments by their amounts and references.
-    pub fn needs_likenesses(&self) -> bool {
-        self.directory.has_clearing_ids()
-    }
-
-    /// That of a message which `from` pays.
-    fn mark(&self, instruction: &Instruction, from: AccountId) -> Mark {
+    /// That of a message which `from` pays. It has the account, since anybody can copy an id into a submission of their own.
+    fn mark(&self, instruction: &Instruction, from: AccountId, is_whole: bool) -> Mark {
         let lacks_uetr = instruction.ids.uetr.is_none();
-        // Nothing asks for the terms of such a hold, so any two may share a submission.
-        let terms =
-            if instruction.form == Form::Instant && !lacks_uetr { "" } else { &instruction.frame.terms };
-        Mark { terms: self.key(&("terms", terms)), lacks_uetr, ..self.authors_mark(from) }
+        // Where nothing asks the mark for the terms, any two lines may share a submission.
+        let needs_terms = if lacks_uetr { !is_whole } else { instruction.form != Form::Instant };
+        let terms = if needs_terms { &instruction.frame.terms } else { "" };
+        Mark { author: self.key(&("author", from)), terms: self.key(&("terms", terms)), lacks_uetr, is_whole }
     }
 
-    /// It has the account, since anybody can copy an id into a submission of their own.
-    fn authors_mark(&self, from: AccountId) -> Mark {
-        Mark { author: self.key(&("author", from)), terms: [0; 32], lacks_uetr: false }
-    }
-
-    /// Whether the line with the digest of `instruction` was paid under that one's group header. None if its id does not say.
+    /// Whether the line's mark fits the group header of `instruction`. None if it has no mark under the adapter's salt.
     fn has_paid_terms(&self, instruction: &Instruction, booked: &Booked) -> Option<bool> {
-        self.mark(instruction, booked.line.transfer.from).has_terms_of(booked.id)
+        self.mark(instruction, booked.line.transfer.from, mark::is_whole(booked.id)).has_terms_of(booked.id)
     }
 
-    /// Whether the outbox's `copy` is not the message of this line. Under a UETR, a repeat with another header counts as that.
+    /// Whether the outbox's `copy` may have another group header than the message which this line has paid. Under a UETR, a
+    /// repeat with another header counts as that message.
     fn is_unpaid_try(&self, copy: &Instruction, booked: &Booked) -> crate::problem::Result<bool> {
-        Ok(self.has_paid_terms(copy, booked) == Some(false)
-            && (copy.ids.uetr.is_none()
-                || self.outbox.is_before(booked.line.detail.digest.unwrap_or_default(), booked.time)?))
+        let digest = booked.line.detail.digest.unwrap_or_default();
+        Ok(match (self.has_paid_terms(copy, booked), copy.ids.uetr) {
+            (Some(true), _) | (None, Some(_)) => false,
+            (Some(false), Some(_)) => self.outbox.is_before(digest, booked.time)?,
+            (_, None) if mark::is_whole(booked.id) => false,
+            (Some(false), None) => true,
+            (None, None) => self.outbox.may_be_stale(digest, booked.time)?,
+        })
     }
 
     fn key(&self, purpose: &impl BorshSerialize) -> [u8; 32] {
         blake3::keyed_hash(&blake3::derive_key("switchyard adapter 1 mark", &self.secret), &encode(purpose))
             .into()
-    }
-
-    fn salt(&self, key: Tag) -> [u8; 32] {
-        blake3::keyed_hash(&self.secret, &key.0).into()
     }
 }

@@ -11,13 +11,13 @@ use switchyard_types::*;
 use tokio::time::timeout;
 
 use super::courier::Courier;
-use super::directory::Directory;
 use super::incoming::{Delivery, Redelivery};
 use super::keys::Identity;
 use super::message::{Form, Ids, Instruction};
 use super::outbox::Sent;
 use super::repeats::Precedents;
 use super::status::Status;
+use super::summary::Summary;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::books::proof::Proof;
@@ -28,7 +28,6 @@ use crate::paying::claims::Subject;
 use crate::paying::payments::{Conditions, Paid};
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
-use crate::tag::Tag;
 
 /// So long the report of a settled payment waits for the payee's adapter to take its message.
 pub const DELIVERY_WAIT: Duration = Duration::from_secs(5);
@@ -49,29 +48,18 @@ impl Ids {
 }
 
 impl Instruction {
-    /// It covers the banks, since they may stand in the header.
-    pub fn digest(&self, salt: &[u8; 32]) -> Digest {
-        Digest(blake3::keyed_hash(salt, &encode(&(&self.payer, &self.payee, &self.essence))).into())
-    }
-
-    /// Those of its payer and of its payee.
-    pub fn accounts(&self, directory: &Directory) -> Result<[AccountId; 2]> {
-        let account = |bank| directory.account(bank, &self.currency);
-        Ok([account(&self.payer)?, account(&self.payee)?])
-    }
-
     /// The line that pays it. The payee's adapter works that out too, and compares it with the receipt's.
     pub fn line(
         &self,
         [from, to]: [AccountId; 2],
         Identity { key, original }: Identity,
         unit: Unit,
-        salt: &[u8; 32],
+        digest: Digest,
         until: Timestamp,
     ) -> Result<Line> {
         let (amount, reference) = (unit.minor_units(self.amount)?, self.ids.reference().into());
         let operation = if self.form == Form::Instant { Operation::Hold { until } } else { Operation::Pay };
-        let detail = key.stamp(original, Some(self.digest(salt)), operation);
+        let detail = key.stamp(original, Some(digest), operation);
         Ok(Line { transfer: Transfer { from, to, amount, reference }, detail })
     }
 }
@@ -97,18 +85,30 @@ impl Adapter {
         refusal: Problem,
     ) -> Result<Status> {
         let is_known = self.await_precedents(instruction).await;
-        let precedents = self.read_fresh(|index| self.precedents(index, instruction, None)).await?;
+        let precedents = self.read_fresh(|index| self.precedents(index, instruction)).await?;
         match self.earlier_payment(caller, instruction, &precedents).await? {
             Some(payment) => {
                 self.see_through(instruction, Paid { payment, is_repeat: true, receipt: None }).await
             }
-            None => is_known.and(Err(refusal)),
+            None => {
+                is_known?;
+                require!(
+                    instruction.ids.uetr.is_some() || !self.iso.directory.is_empty(),
+                    Unknown,
+                    "the adapter has no directory.toml, so it cannot look a TxId up"
+                );
+                for other in self.other_payments(instruction, &precedents).await? {
+                    if !other.is_rejected() {
+                        self.require_other_message(instruction, &other.first).await?;
+                    }
+                }
+                Err(refusal)
+            }
         }
     }
 
     /// Waits until the index has every payment that the message can have made, at this adapter or any other.
     async fn await_precedents(&self, instruction: &Instruction) -> Result<()> {
-        self.iso.directory.learn_bics(&instruction.ids, instruction.first_payer(), &instruction.payee).await;
         self.tenure().await?;
         self.require_days_of(instruction).await?;
         for identity in instruction.identities(&self.iso.directory) {
@@ -120,14 +120,14 @@ impl Adapter {
 
     /// Pays unless the message has been paid.
     async fn pay_for(self: &Arc<Self>, caller: &Caller, instruction: &Instruction) -> Result<Paid> {
-        let (directory, Instruction { payer, currency, date, .. }) = (&self.iso.directory, instruction);
-        let is_due = date.is_none_or(|date| date.start <= now());
+        let (directory, Summary { payer, currency, .. }) = (&self.iso.directory, &instruction.summary);
+        let is_due = instruction.date.is_none_or(|date| date.start <= now());
         require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
         let unit = self.unit_named(caller, directory.account(payer, currency)?, currency).await?;
         directory.bank(&instruction.payee)?;
         self.iso.for_callers.require_faithful(instruction).await?;
-        let amount = unit.minor_units(instruction.amount)?;
-        let look = |index: &_| self.precedents(index, instruction, Some(amount));
+        unit.minor_units(instruction.amount)?;
+        let look = |index: &_| self.precedents(index, instruction);
         let _claim = self.claims.take(Subject::Message(instruction.identities(directory)[0].key)).await?;
         loop {
             let (is_known, mut precedents) =
@@ -156,25 +156,27 @@ impl Adapter {
         unit: Unit,
         is_judged: &(dyn Fn() -> Result<bool> + Sync),
     ) -> Result<Paid> {
-        let directory = &self.iso.directory;
+        let (directory, is_version_5) = (&self.iso.directory, self.client.has_reached(FormatVersion::V5));
         let accounts = instruction.accounts(directory)?;
         let (identity, original) = match instruction.form {
             Form::Return(_) => {
                 self.original_of(instruction).await.map(|(identity, its)| (identity, Some(its)))?
             }
-            _ => (instruction.identities(directory)[0], None),
+            _ => (instruction.new_identity(directory, is_version_5)?, None),
         };
         let until = self.client.id_time() + self.config.instant_life();
-        let line = instruction.line(accounts, identity, unit, &self.iso.salt(identity.key), until)?;
-        self.keep_copy(instruction, &line, self.client.id_time(), true).await?;
+        let salt = self.iso.salt(identity.key);
+        let digest = if is_version_5 { instruction.digest(&salt) } else { instruction.earlier_digest(&salt) };
+        let line = instruction.line(accounts, identity, unit, digest, until)?;
+        self.keep_copy(instruction, &line, salt, self.client.id_time(), true).await?;
         let life = instruction.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
-        let mark = Some(self.iso.mark(instruction, line.transfer.from));
+        let mark = Some(self.iso.mark(instruction, line.transfer.from, is_version_5));
         let paid = self
             .pay_if(caller, &line, unit, life, Conditions { original, mark, is_unused: is_judged })
             .await?;
-        if instruction.ids.uetr.is_none() && !paid.is_repeat {
+        if instruction.ids.uetr.is_none() && !is_version_5 && !paid.is_repeat {
             // If this fails, the copy only counts for less.
-            self.keep_copy(instruction, &line, paid.payment.first.time, true).await.ok();
+            self.keep_copy(instruction, &line, salt, paid.payment.first.time, true).await.ok();
         }
         Ok(paid)
     }
@@ -183,17 +185,24 @@ impl Adapter {
         &self,
         instruction: &Instruction,
         line: &Line,
+        salt: [u8; 32],
         time: Timestamp,
         is_new: bool,
     ) -> Result<()> {
         let digest = line.detail.digest.expect("a message has one");
-        self.iso.outbox.add(Sent { time, digest, message: instruction.envelope(), is_new }).await
+        let (message, summary) = match instruction.form {
+            Form::Instant => (String::new(), Some(instruction.summary.clone())),
+            _ => (instruction.envelope(), None),
+        };
+        self.iso.outbox.add(Sent { time, digest, salt, message, summary, is_new }).await
     }
 
     /// Whether the outbox has a try that has not paid, in place of the repeat in `instruction`.
     async fn has_stale_copy(&self, instruction: &Instruction, first: &Booked) -> Result<bool> {
         let Some(text) = self.iso.outbox.message(first.line.detail.digest.unwrap_or_default())? else {
-            return Ok(false);
+            let has_other_terms = |copy: Summary| copy.terms_hash != instruction.terms_hash;
+            return Ok(instruction.ids.uetr.is_none()
+                && self.iso.outbox.summary(first)?.is_some_and(has_other_terms));
         };
         if text == instruction.envelope() {
             return Ok(false);
@@ -219,10 +228,17 @@ impl Adapter {
         let (first, mut is_undelivered) = (&payment.first, false);
         if is_repeat {
             let is_stale = self.has_stale_copy(instruction, first).await?;
-            self.keep_copy(instruction, &first.line, self.client.id_time(), is_stale).await?;
+            self.keep_copy(
+                instruction,
+                &first.line,
+                self.iso.salt_of(first)?,
+                self.client.id_time(),
+                is_stale,
+            )
+            .await?;
         }
         let deliver = async {
-            let courier = Box::pin(self.courier(&instruction.payee, first.line.transfer.to)).await?;
+            let courier = self.iso.directory.courier(&instruction.payee, first.line.transfer.to)?;
             self.deliver(courier, first, receipt.as_deref(), instruction.envelope()).await
         };
         match (payment.state(), first.placed_hold()) {
@@ -251,7 +267,7 @@ impl Adapter {
         receipt: Option<&Confirmation>,
         message: String,
     ) -> Result<bool> {
-        let salt = self.iso.salt(Tag::key_of(&first.line.detail).expect("the line has been stamped"));
+        let salt = self.iso.salt_of(first)?;
         // The validators may have pruned the block by now. Only an adapter of release 0.7.0 needs a receipt in any case.
         if receipt.is_none() {
             let again =

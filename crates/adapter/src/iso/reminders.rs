@@ -4,14 +4,12 @@
 //! that has come, so the note is lost or restored together with the letters. For each missing one, the payee sends its key
 //! to the payer. A reminder needs no credential, since the payer delivers only to the address in its directory.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use switchyard_client::Cause;
-use switchyard_types::{AccountId, Outcome, Timestamp, ValidatorId};
+use switchyard_types::{Outcome, Timestamp};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,16 +37,17 @@ const REMINDERS_AT_ONCE: u32 = 16;
 
 impl Adapter {
     pub async fn keep_inbox_whole(self: Arc<Self>) -> Infallible {
-        let mut tasks = JoinSet::new();
-        for (payer, courier) in &self.iso.directory.couriers {
-            for queue in [Queue::From(*payer), Queue::Beside(*payer)] {
-                tasks.spawn(self.clone().keep_reminding(queue, Some(courier.clone())));
-            }
-        }
-        if tasks.is_empty() {
+        let (directory, mut tasks) = (&self.iso.directory, JoinSet::new());
+        if directory.is_empty() {
             return std::future::pending().await;
         }
-        tasks.spawn(self.clone().keep_reminding(Queue::Unasked, None));
+        for from in directory.accounts() {
+            for courier in directory.couriers(from) {
+                for is_uncertain in [false, true] {
+                    tasks.spawn(self.clone().keep_reminding(Queue { from, is_uncertain }, courier.clone()));
+                }
+            }
+        }
         tasks.spawn(async move {
             loop {
                 self.compare_during_tenure().await.ok();
@@ -59,10 +58,9 @@ impl Adapter {
     }
 
     async fn compare_during_tenure(&self) -> Result<()> {
-        let (tenure, banks) = (self.tenure().await?, &self.iso.directory.couriers);
+        let tenure = self.tenure().await?;
         let (generation, inbox) = (tenure.generation.mark(), &self.iso.inbox);
         let (mut height, mut noted) = (inbox.compared(&self.client)?, Instant::now());
-        let mut members = HashMap::new();
         while !tenure.has_ended() {
             let (base, tip) = self.index.span().map(|span| (span.base, span.tip.height))?;
             sleep(PAUSE).await;
@@ -71,24 +69,11 @@ impl Adapter {
                 (lines, height) = block_in_place(|| self.index.page(height, tip, PAGE_LINES_AMPLE))?;
                 let mut missing = Vec::new();
                 for booked in lines {
-                    let (from, to) = (booked.line.transfer.from, booked.line.transfer.to);
-                    if needs_letter(&booked)
-                        && (banks.contains_key(&to)
-                            || banks.contains_key(&from)
-                            || mark::is_marked(&booked.id.0))
-                        && self.is_members(to).await?
+                    if self.expects_letter(&booked)
+                        && self.is_members(booked.line.transfer.to).await?
                         && !inbox.has(&booked)?
                     {
-                        // An account that no directory here has had may have been a bank's.
-                        let mut queues = match banks.contains_key(&to) || !banks.contains_key(&from) {
-                            true => self.queues_for(from, &mut members).await?,
-                            false => vec![Queue::Beside(from)],
-                        };
-                        if queues.is_empty() && mark::is_marked(&booked.id.0) {
-                            queues.push(Queue::Unasked);
-                        }
-                        let proved = Proved { generation, booked };
-                        missing.extend(queues.into_iter().map(|queue| (queue, proved.clone())));
+                        missing.push(Proved { generation, booked });
                     }
                 }
                 // The index goes back only after the client has left the generation.
@@ -105,29 +90,12 @@ impl Adapter {
         Ok(())
     }
 
-    /// An account that no directory here has had may have been that of any bank at its member. `members` saves reads.
-    async fn queues_for(
-        &self,
-        from: AccountId,
-        members: &mut HashMap<AccountId, Option<ValidatorId>>,
-    ) -> Result<Vec<Queue>> {
-        let couriers = &self.iso.directory.couriers;
-        if couriers.contains_key(&from) {
-            return Ok(vec![Queue::From(from)]);
-        }
-        for account in
-            Vec::from_iter(couriers.keys().copied().chain([from]).filter(|it| !members.contains_key(it)))
-        {
-            let member = match Box::pin(self.client.recent_account(account)).await {
-                Err(error) if error.is_refusal(Cause::NotFound) && account != from => None,
-                read => Some(read?.1.member),
-            };
-            members.insert(account, member);
-        }
-        let beside = couriers.iter().filter(|(account, _)| members[account] == members[&from]);
-        let one_for_each: HashMap<_, _> =
-            beside.map(|(account, courier)| (Arc::as_ptr(courier), *account)).collect();
-        Ok(one_for_each.into_values().map(Queue::Beside).collect())
+    /// A customer can give a line a digest too. A mark shows a bank that a newer directory lists.
+    pub(super) fn expects_letter(&self, booked: &Booked) -> bool {
+        let (directory, transfer) = (&self.iso.directory, &booked.line.transfer);
+        needs_letter(booked)
+            && (mark::is_marked(&booked.id.0)
+                || directory.knows(transfer.from) && directory.knows(transfer.to))
     }
 
     /// A payer has usually dropped its copies of earlier messages. Wrong clocks only change how often they are asked for.
@@ -137,7 +105,7 @@ impl Adapter {
 
     /// Each round takes the newest, and goes on through the older ones. So those that are not to be had hold up no other.
     /// It takes only one at a time of those that are no longer [due](Self::oldest_due).
-    async fn keep_reminding(self: Arc<Self>, queue: Queue, courier: Option<Arc<Courier>>) -> Infallible {
+    async fn keep_reminding(self: Arc<Self>, queue: Queue, courier: Arc<Courier>) -> Infallible {
         let page = |below, most| self.iso.inbox.missing(queue, below, most).unwrap_or_default();
         let (mut reached, mut slowly_reached) = (i64::MAX, i64::MAX);
         loop {
@@ -149,8 +117,7 @@ impl Adapter {
             [reached, slowly_reached] =
                 [&due, &any].map(|page| page.last().map_or(i64::MAX, |(number, _)| *number));
             missing.extend(due.into_iter().chain(any));
-            let pursuits =
-                missing.iter().map(|(number, proved)| self.pursue(*number, proved, courier.as_deref()));
+            let pursuits = missing.iter().map(|(number, proved)| self.pursue(*number, proved, &courier));
             if !join_all(pursuits).await.contains(&Ok(true)) {
                 sleep(PAUSE).await;
             }
@@ -159,15 +126,13 @@ impl Adapter {
 
     /// True once the message has come or its payment has been undone. A refusal settles nothing, since it may be that of a standby
     /// which lacks the payer's outbox.
-    async fn pursue(&self, number: i64, proved: &Proved, courier: Option<&Courier>) -> Result<bool> {
+    async fn pursue(&self, number: i64, proved: &Proved, courier: &Courier) -> Result<bool> {
         // An adapter that has been superseded would only have the message sent to its successor.
         self.tenure().await?;
         let (booked, inbox) = (&proved.booked, &self.iso.inbox);
         if proved.stands(&self.client) && !inbox.has(booked)? {
             let key = Tag::key_of(&booked.line.detail).expect("a line with a message has a key");
-            if let Some(courier) = courier {
-                timeout(2 * DELIVERY_WAIT, courier.remind(key)).await.ok();
-            }
+            timeout(2 * DELIVERY_WAIT, courier.remind(key)).await.ok();
             if !inbox.has(booked)? {
                 return Ok(false);
             }
@@ -186,13 +151,13 @@ impl Adapter {
                 && self.iso.outbox.message(digest)?.is_some()
             {
                 self.iso.turns.wait(sender, key).await?;
-                let is_true = self.sends_messages(booked.line.transfer.from).await?;
+                let is_true = self.iso.directory.knows(booked.line.transfer.from);
                 let Some(message) = self.iso.outbox.message(digest)?.filter(|_| is_true) else { continue };
                 let Ok(named) = self.iso.for_peers.instruction(message.clone()).await else { continue };
                 if self.iso.is_unpaid_try(&named, &booked)? {
                     continue;
                 }
-                let Ok(courier) = self.courier(&named.payee, booked.line.transfer.to).await else {
+                let Ok(courier) = self.iso.directory.courier(&named.payee, booked.line.transfer.to) else {
                     continue;
                 };
                 is_delivered |= self.deliver(courier, &booked, None, message).await?;

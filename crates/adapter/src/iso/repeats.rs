@@ -1,7 +1,7 @@
 //! Tells a message that has been paid from a new one.
 //!
-//! All of the member's lines under the message's keys count, from whatever account. One with the message's digest is its
-//! payment. Any other that has moved money uses up the key, unless [evidence](super::evidence) shows that another bank sent it.
+//! A line under the message's keys that has its digest is its payment. Any other from one of the bank's accounts uses up the key,
+//! unless another bank has had that account too, and the line's message names that one.
 
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use crate::books::recall::{KeyLife, Traces};
 use crate::books::resolver::Found;
 use crate::caller::Caller;
 use crate::config::HISTORY;
+use crate::paying::mark;
 use crate::problem::{Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -44,10 +45,14 @@ impl Precedents {
 }
 
 impl Adapter {
-    pub(super) fn is_line_of(&self, instruction: &Instruction, Booked { line, .. }: &Booked) -> bool {
-        (line.detail.operation == Operation::Pay) != (instruction.form == Form::Instant)
-            && Tag::key_of(&line.detail)
-                .is_some_and(|key| Tag::has_digest(&line.detail, instruction.digest(&self.iso.salt(key))))
+    /// If the outbox fails, the line counts as one whose salt is not known.
+    fn is_line_of(&self, instruction: &Instruction, booked: &Booked) -> bool {
+        let detail = &booked.line.detail;
+        let is_under = |salt| instruction.digest_in(detail, &salt).is_some();
+        (detail.operation == Operation::Pay) != (instruction.form == Form::Instant)
+            && Tag::key_of(detail).is_some_and(|key| {
+                is_under(self.iso.salt(key)) || self.iso.salt_of(booked).is_ok_and(is_under)
+            })
     }
 
     /// The payment of a message with a UETR, however long ago that was.
@@ -71,34 +76,28 @@ impl Adapter {
         Ok(payments)
     }
 
-    /// With the message's `amount`, it also finds a return or a clearing id's payment under a BIC that the adapter has never heard of.
-    pub(super) fn precedents(
-        &self,
-        index: &Index,
-        instruction: &Instruction,
-        amount: Option<u64>,
-    ) -> Result<Precedents> {
-        let (directory, ids) = (&self.iso.directory, &instruction.ids);
+    pub(super) fn precedents(&self, index: &Index, instruction: &Instruction) -> Result<Precedents> {
         let is_same = |booked: &Booked| self.is_line_of(instruction, booked);
-        let mut identities = instruction.identities(directory);
-        let is_return = matches!(instruction.form, Form::Return(_));
-        if let Some(amount) = amount
-            && ids.uetr.is_none()
-            && (is_return || directory.is_clearing_id(instruction.first_payer()))
-        {
-            for Booked { line, .. } in index.sent_like(amount, ids.reference(), is_return, is_same)? {
-                let identity = instruction.identity(Tag(line.detail.tag.unwrap_or_default()));
-                if identity.is_of(&line) && !identities.contains(&identity) {
-                    identities.push(identity);
-                }
-            }
-        }
         let mut all = Precedents::default();
-        for identity in identities {
+        for identity in instruction.identities(&self.iso.directory) {
             all.same.extend(index.sent_by_each(identity.key, is_same)?);
             all.others.extend(index.sent_by_each(identity.key, |it| it.has_message() && !is_same(it))?);
         }
         Ok(all)
+    }
+
+    /// Those of other messages, and under a UETR however old they are.
+    pub(super) async fn other_payments(
+        &self,
+        instruction: &Instruction,
+        known: &Precedents,
+    ) -> Result<Vec<Payment>> {
+        let mut others = known.others.clone();
+        if let Some(uetr) = instruction.ids.uetr {
+            others.extend(self.retired_payments(instruction.identity(uetr).key).await?);
+            others.retain(|other| !self.is_line_of(instruction, &other.first));
+        }
+        Ok(others)
     }
 
     /// The payment that this very message has made, unless the caller has nothing to do with its bank.
@@ -115,7 +114,9 @@ impl Adapter {
         for payment in same {
             let from = payment.first.line.transfer.from;
             let is_listed = caller.lists(from);
-            if is_listed && present.is_none() || (is_listed || is_banks) && self.sends_messages(from).await? {
+            if is_listed && present.is_none()
+                || (is_listed || is_banks) && self.iso.directory.may_have_used(&instruction.payer, from)
+            {
                 own.push(payment);
             }
         }
@@ -127,13 +128,13 @@ impl Adapter {
             );
             return Ok(None);
         };
-        if instruction.ids.uetr.is_none() {
+        if instruction.ids.uetr.is_none() && !mark::is_whole(payment.first.id) {
             self.require_same_terms(instruction, payment).await?;
         }
         Ok(Some(payment.clone()))
     }
 
-    /// The digest leaves the group header out, and a bank that numbers each day's transactions from 1 may have the date only
+    /// A digest from before version 5 leaves the group header out, and a bank that numbers each day's transactions from 1 may have the date only
     /// there. Only the line's mark or a copy that is known to have paid shows that a message has not, since a payee would
     /// gain by a false copy. The lines of release 0.7.0 have no mark.
     async fn require_same_terms(&self, instruction: &Instruction, payment: &Payment) -> Result<()> {
@@ -147,25 +148,26 @@ impl Adapter {
                 require!(has_paid, Conflict, "{ANOTHER_DAYS}");
                 return Ok(());
             }
-            let payees = self.payees_copy(first, Some(&instruction.payee)).await;
+            let payees = self.payees_copy(first).await;
             is_silent = payees.is_err();
-            copy = payees.ok().flatten().or(copy);
+            // Its own copy may be that of a try which has not paid.
+            copy = payees.ok().flatten().or(copy.filter(|_| payment.is_rejected()));
         }
-        if copy.as_ref().is_some_and(|copy| copy.frame.terms == instruction.frame.terms) {
+        if copy.as_ref().is_some_and(|copy| copy.terms_hash == instruction.terms_hash) {
             return Ok(());
         }
         let is_unpaid = copy.is_some() && (is_sure || payment.is_rejected())
             || date.is_some_and(|date| first.time < date.earliest_start);
         require!(!is_unpaid, Conflict, "{ANOTHER_DAYS}");
         require!(
-            payment.is_rejected() || copy.is_none() && date.is_none_or(|date| date.start <= first.time),
-            Unknown,
-            "this transaction has been paid once, but the adapter cannot tell under which of its dates or terms. See your statement"
-        );
-        require!(
-            payment.is_rejected() || !instruction.frame.has_date() || !is_silent,
+            !is_silent,
             Unknown,
             "an equal transaction has been paid, and the payee's adapter has not said yet under which date. Send the message again"
+        );
+        require!(
+            payment.is_rejected(),
+            Unknown,
+            "this transaction has been paid once, but the adapter cannot tell under which of its dates or terms. See your statement"
         );
         Ok(())
     }
@@ -175,39 +177,30 @@ impl Adapter {
         &self,
         caller: &Caller,
         instruction: &Instruction,
-        Precedents { others, .. }: &Precedents,
+        precedents: &Precedents,
     ) -> Result<()> {
         const TAKEN: &str = "another payment has this key or UETR, so this one was not made";
-        let (directory, bank) = (&self.iso.directory, &instruction.payer);
-        let todays = instruction.identities(directory)[0];
-        let mut others = others.clone();
-        if instruction.ids.uetr.is_some() {
-            others.extend(self.retired_payments(todays.key).await?);
-            others.retain(|other| !self.is_line_of(instruction, &other.first));
-        }
-        let is_callers = |Payment { first, .. }: &Payment| {
-            todays.is_of(&first.line) && caller.lists(first.line.transfer.from)
+        let (directory, name, ids) = (&self.iso.directory, &instruction.payer, &instruction.ids);
+        let (bank, others) = (directory.bank(name)?, self.other_payments(instruction, precedents).await?);
+        let is_surely_own = |payment: &Payment| {
+            let (Booked { line, time, .. }, from) = (&payment.first, payment.payer());
+            let is_banks = bank.history.had(from, *time) && directory.holders(from).count() == 1;
+            is_banks && !payment.is_rejected()
+                || caller.lists(from) && ids.has_own_tag(directory, instruction.first_payer(), line)
         };
-        require!(!others.iter().any(is_callers), Conflict, "{TAKEN}");
+        require!(!others.iter().any(is_surely_own), Conflict, "{TAKEN}");
         for other in others {
-            if other.is_rejected() {
+            if other.is_rejected() || !directory.may_have_used(name, other.payer()) {
                 continue;
             }
-            let evidence = self.evidence_of_sent(other.first.clone(), Some(&instruction.payee)).await?;
-            if self.is_no_banks(&evidence).await? {
+            let message = self.evidence_of_sent(other.first.clone()).await?.message;
+            if let Some(payer) = message.and_then(|its| directory.bank(&its.payer).ok()) {
+                require!(payer.bic != bank.bic, Conflict, "{TAKEN}");
                 continue;
             }
-            let [payer, payee] = evidence.parties(directory);
-            let is_own = evidence.message.as_ref().is_some_and(|its| directory.is_one_bank(bank, &its.payer));
-            require!(!is_own, Conflict, "{TAKEN}");
-            let has_come =
-                payee.is(directory, bank) && !payer.is(directory, bank) && directory.lists(payer.account);
-            // It is from the bank's account, under a BIC of which only other adapters tell.
-            let may_be_own = evidence.message.is_some() && payer.is(directory, bank);
+            self.require_other_message(instruction, &other.first).await?;
             require!(
-                payer.present.is_some()
-                    || has_come
-                    || !may_be_own && !self.still_counts(&instruction.ids, other.last()),
+                !self.still_counts(ids, other.last()),
                 Unknown,
                 "another message has been paid under this UETR or TxId, and the adapter cannot tell whether it was your bank's. \
                  If your statements lack it, take another id"

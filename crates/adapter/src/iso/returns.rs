@@ -2,9 +2,9 @@
 
 use switchyard_types::AccountId;
 
-use super::evidence::{Evidence, Party};
 use super::keys::Identity;
-use super::message::Instruction;
+use super::parties::{Evidence, Party};
+use super::summary::Summary;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::problem::{Kind, Result, require};
@@ -31,7 +31,7 @@ impl Adapter {
             if !self.is_members(booked.line.transfer.from).await? {
                 continue;
             }
-            let Evidence { booked, message, .. } = self.evidence_of_sent(booked, None).await?;
+            let Evidence { booked, message } = self.evidence_of_sent(booked).await?;
             match message {
                 None => unknown.push(booked),
                 Some(its) if its.accounts(&self.iso.directory).is_ok_and(|now| !is_elsewhere(now)) => {}
@@ -45,8 +45,8 @@ impl Adapter {
     }
 
     /// The identity of a new return, which has the tag under which its original has come, and that original's two accounts.
-    pub(super) async fn original_of(&self, instruction: &Instruction) -> Result<(Identity, [AccountId; 2])> {
-        let (directory, Instruction { ids, payer, payee, .. }) = (&self.iso.directory, instruction);
+    pub(super) async fn original_of(&self, instruction: &Summary) -> Result<(Identity, [AccountId; 2])> {
+        let (directory, Summary { ids, payer, payee, .. }) = (&self.iso.directory, instruction);
         // The original's name for a branch may stand for another bank by now, which must not get the money.
         let gets_it = |from: Party| {
             from.present.is_none_or(|its| directory.bank(payee).is_ok_and(|bank| bank.has(its)))
@@ -100,11 +100,6 @@ impl Adapter {
             !is_doubtful,
             Unknown,
             "a payment has come under these ids, but the adapter cannot tell from which bank"
-        );
-        require!(
-            ids.uetr.is_some() || directory.has_told_its_bics(payee),
-            Unknown,
-            "the adapter knows no such payment, but that of {payee} has not said yet under which BICs it has paid"
         );
         Err(Kind::NotFound.because(match ids.uetr {
             Some(uetr) => format!("the adapter knows no settled payment {uetr} from {payee} to {payer}"),

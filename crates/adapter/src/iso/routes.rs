@@ -16,13 +16,14 @@ use utoipa_axum::routes;
 
 use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
 use super::courier::{
-    BICS_PATH, DELIVERY_PATH, DELIVERY_TYPE, OWNERSHIP_PATH, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH,
-    REMINDER_PATH,
+    DELIVERY_PATH, DELIVERY_TYPE, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
 };
 use super::frame::FRAME_BYTES_MAX;
 use super::keys::{Twin, twins};
 use super::mention::Mention;
 use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
+use super::old_peers::{BICS_PATH, OWNERSHIP_PATH};
+use super::recall::Copy;
 use super::status::{self, Status, Transaction};
 use super::xml::Rules;
 use super::{camt, letters};
@@ -53,6 +54,7 @@ pub fn routes() -> Routes {
         .route(REMINDER_PATH, post(take_reminder))
         .route(RECALL_PATH, post(take_recall))
         .route(RECALLED_PATH, post(take_recalled))
+        .route(SUMMARY_PATH, post(take_summary))
         .route(BICS_PATH, post(tell_bics))
         .route(OWNERSHIP_PATH, post(confirm_ownership))
 }
@@ -147,8 +149,8 @@ async fn pay(
 
 fn reported(instruction: Instruction, status: Result<Status>) -> Transaction {
     let status = status.unwrap_or_else(Status::of_unpaid);
-    let mut ids = instruction.ids;
-    if let Form::Return(id) = instruction.form {
+    let mut ids = instruction.summary.ids;
+    if let Form::Return(id) = instruction.summary.form {
         ids.transaction = id;
     }
     Transaction { origin: Origin::default(), ids, status }
@@ -200,15 +202,21 @@ async fn take_recall(State(adapter): Shared, request: Request) -> Result<StatusC
 }
 
 async fn take_recalled(State(adapter): Shared, request: Request) -> Result<StatusCode> {
-    adapter.iso.recalls.take(from_peer(&DELIVERY, request).await?).map(|()| StatusCode::NO_CONTENT)
+    let (ticket, text) = from_peer(&DELIVERY, request).await?;
+    adapter.iso.recalls.take(ticket, Copy::Text(text)).map(|()| StatusCode::NO_CONTENT)
+}
+
+async fn take_summary(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    let (ticket, summary) = from_peer(&DELIVERY, request).await?;
+    adapter.iso.recalls.take(ticket, Copy::Summary(summary)).map(|()| StatusCode::NO_CONTENT)
 }
 
 async fn tell_bics(State(adapter): Shared, request: Request) -> Result<Vec<u8>> {
-    Ok(encode(&adapter.iso.directory.answer(&from_peer(&RECALL, request).await?)))
+    Ok(encode(&adapter.iso.directory.tell_bics(from_peer(&RECALL, request).await?)))
 }
 
 async fn confirm_ownership(State(adapter): Shared, request: Request) -> Result<StatusCode> {
-    adapter.bear_witness(&from_peer(&RECALL, request).await?).map(|()| StatusCode::NO_CONTENT)
+    adapter.iso.directory.confirm(from_peer(&RECALL, request).await?).map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Read an account's statement as a camt.053.

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 
 use switchyard_types::{Line, Transfer};
 
-use super::evidence::Evidence;
 use super::mention::Mention;
+use super::parties::Evidence;
 use crate::books::booked::Booked;
 use crate::books::index::{Among, Index};
 use crate::books::payment::Payment;

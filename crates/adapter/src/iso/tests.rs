@@ -42,8 +42,12 @@ fn every_spelling_of_a_message_gives_the_same_payment() {
         utf_16(u16::to_be_bytes),
     ];
     spellings.iter().for_each(|spelling| assert_eq!(payments(spelling).unwrap(), payments(PAYMENT).unwrap()));
-    let terms =
-        |text: &str| payments(text).unwrap().pop().map(|its| (its.ids, its.payer, its.payee, its.amount));
+    let terms = |text: &str| {
+        payments(text)
+            .unwrap()
+            .pop()
+            .map(|its| (its.summary.ids, its.summary.payer, its.summary.payee, its.amount))
+    };
     assert_eq!(terms(&PAYMENT.replace("001.08", "001.02").replace("BICFI", "BIC")), terms(PAYMENT));
     assert_eq!(terms(&PAYMENT.replace("001.08", "001.13").replace("10.50", " 010.50000 ")), terms(PAYMENT));
 }

@@ -1,10 +1,10 @@
-//! What the id of a submission says of its lines, beyond what they have room for. The lines keep the bytes that release 0.7.0
-//! gives them, since adapters of both releases must know each other's payments. The ledger reads only the time in an id.
+//! What the id of a submission says of its lines, beyond what they have room for. The ledger reads only the time in an id.
 //!
 //! Any other id is a UUID of version 7. A marked one has version 8, and these fields after its time:
 //!
 //! | Bits | |
 //! |---|---|
+//! | 1 | The lines have the whole digests of version 5. |
 //! | 1 | The lines' messages have no UETR. |
 //! | 24 | A count, which keeps the ids of one millisecond apart. |
 //! | 24 | A hash of all that, under the `author`'s key. |
@@ -15,6 +15,7 @@ use switchyard_types::{SubmissionId, Timestamp};
 const HEAD_BYTES: usize = 10;
 const HASH_BYTES: usize = 3;
 const VERSION: u8 = 0x80;
+const IS_WHOLE: u8 = 0x08;
 const LACKS_UETR: u8 = 0x04;
 
 /// Only lines with the same mark share a submission.
@@ -23,13 +24,14 @@ pub struct Mark {
     pub author: [u8; 32],
     pub terms: [u8; 32],
     pub lacks_uetr: bool,
+    pub is_whole: bool,
 }
 
 impl Mark {
     pub fn id(&self, time: Timestamp, count: u32) -> SubmissionId {
         let (SubmissionId(mut id), [_, high, middle, low]) =
             (SubmissionId::new(time, &[0; 10]), count.to_be_bytes());
-        let flag = if self.lacks_uetr { LACKS_UETR } else { 0 };
+        let flag = (u8::from(self.lacks_uetr) * LACKS_UETR) | (u8::from(self.is_whole) * IS_WHOLE);
         id[6..HEAD_BYTES].copy_from_slice(&[VERSION | flag | high >> 6, middle, 0x80 | high & 0x3f, low]);
         let hashes = [self.author, self.terms].map(|key| hash(&key, &id));
         id[HEAD_BYTES..].copy_from_slice(hashes.as_flattened());
@@ -37,7 +39,7 @@ impl Mark {
     }
 
     /// Whether a mark with this author has given `id`.
-    pub fn is_author_of(&self, SubmissionId(id): SubmissionId) -> bool {
+    fn is_author_of(&self, SubmissionId(id): SubmissionId) -> bool {
         is_marked(&id) && id[HEAD_BYTES..][..HASH_BYTES] == hash(&self.author, &id)
     }
 
@@ -52,9 +54,14 @@ pub fn lacks_uetr(SubmissionId(id): SubmissionId) -> bool {
     is_marked(&id) && id[6] & LACKS_UETR != 0
 }
 
+/// Whether its lines have the digests of version 5, which cover the group header's terms unless there is a UETR.
+pub fn is_whole(SubmissionId(id): SubmissionId) -> bool {
+    is_marked(&id) && id[6] & IS_WHOLE != 0
+}
+
 /// Whether its signer says that its lines pay ISO 20022 messages.
 pub fn is_marked(id: &[u8; 16]) -> bool {
-    id[6] & 0xf8 == VERSION
+    id[6] & 0xf0 == VERSION
 }
 
 fn hash(key: &[u8; 32], id: &[u8; 16]) -> [u8; HASH_BYTES] {
@@ -69,7 +76,8 @@ mod tests {
 
     #[test]
     fn an_id_keeps_its_time_and_shows_its_mark_to_its_author() {
-        let (mark, time) = (Mark { author: [1; 32], terms: [2; 32], lacks_uetr: true }, Timestamp(1 << 50));
+        let (mark, time) =
+            (Mark { author: [1; 32], terms: [2; 32], lacks_uetr: true, is_whole: false }, Timestamp(1 << 50));
         let (id, plain) = (mark.id(time, u32::MAX), SubmissionId::new(time, &[0xff; 10]));
         assert_eq!(id.time(), plain.time());
         let others = [Mark { terms: [3; 32], ..mark }, Mark { author: [3; 32], ..mark }];
@@ -80,24 +88,8 @@ mod tests {
         assert_eq!(mark.has_terms_of(plain), None);
         let with_uetr = Mark { lacks_uetr: false, ..mark }.id(time, u32::MAX);
         assert_eq!([id, with_uetr, plain].map(lacks_uetr), [true, false, false]);
+        let whole = Mark { is_whole: true, ..mark }.id(time, u32::MAX);
+        assert_eq!([whole, id, plain].map(is_whole), [true, false, false]);
         assert_eq!(HashSet::<_>::from_iter((0..25).map(|bit| mark.id(time, 1 << bit))).len(), 25);
-    }
-
-    /// A known issue: the id has only 24 bits for the terms.
-    #[test]
-    #[should_panic(expected = "other terms pass for the same")]
-    fn no_other_terms_pass_for_those_of_an_id() {
-        let mark = |number: u32| Mark {
-            author: [1; 32],
-            terms: blake3::hash(&number.to_le_bytes()).into(),
-            lacks_uetr: true,
-        };
-        let mut seen = std::collections::HashMap::new();
-        for number in 0..20_000 {
-            let id = mark(number).id(Timestamp(1 << 50), 0);
-            if let Some(other) = seen.insert(id, number) {
-                assert_eq!(mark(other).has_terms_of(id), Some(false), "other terms pass for the same");
-            }
-        }
     }
 }

@@ -11,6 +11,7 @@ mod credits;
 mod currency;
 mod deal;
 mod demo;
+mod directory;
 mod evidence;
 mod fence;
 mod genesis;
@@ -55,6 +56,7 @@ pub enum Command {
     Audit(audit::Args),
     // Using a network.
     Adapter(adapter::Args),
+    Directory(directory::Args),
     Transfer(transfer::Args),
     Hold(hold::Args),
     Deal(deal::Args),
@@ -99,6 +101,7 @@ impl Command {
             Self::Bench(args) => bench::run(*args),
             Self::Audit(args) => block_on(audit::run(args)),
             Self::Adapter(args) => block_on_threads(adapter::threads(), adapter::run(args, json)),
+            Self::Directory(args) => directory::run(args),
             Self::Transfer(args) => block_on(transfer::run(args)),
             Self::Hold(args) => block_on(hold::run(args)),
             Self::Deal(args) => block_on(deal::run(args)),

@@ -1,7 +1,7 @@
 //! A bank's adapter across a recovery that undoes its payments and its fences.
 
 #[allow(dead_code, reason = "the payers' tests use the rest")]
-#[path = "../paying/adapter/iso_banks.rs"]
+#[path = "../paying/adapter/iso_banks/mod.rs"]
 mod iso_banks;
 #[path = "../paying/adapter/messages.rs"]
 mod messages;
@@ -70,7 +70,10 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
         |doomed: &Doomed, member: u16| {
             let (folder, address) = (&doomed.net.folder, address(member));
             std::fs::create_dir_all(folder.path(member.to_string())).unwrap();
-            folder.write(&format!("{member}/directory.toml"), &directory.concat());
+            folder.write(
+                &format!("{member}/directory.toml"),
+                &format!("full_history = true\n{}", directory.concat()),
+            );
             folder.write(&format!("{member}/adapter.toml"), "instant_seconds = 900");
             Adapter::start(folder.command(&format!(
                 "adapter --member {member} --dir {member} --listen {address} --timeout 100"

@@ -33,7 +33,8 @@ impl<'a> Banks<'a> {
         );
         let at_b = format!("adapter = 'https://localhost:{}', certificate = '../1/tls.pem'", port + 1);
         let directory = format!(
-            "banks = [{{ bic = 'AAAADEFF', accounts.EUR = 0, adapter = 'http://127.0.0.1:{port}' }},
+            "full_history = true
+             banks = [{{ bic = 'AAAADEFF', accounts.EUR = 0, adapter = 'http://127.0.0.1:{port}' }},
              {{ bic = 'BBBBFRPPXXX', clearing_ids = ['USABA:0210'], accounts.EUR = 1, {at_b} }},
              {{ bic = 'CCCCITMM', accounts.EUR = 9, {at_b} }}]"
         );

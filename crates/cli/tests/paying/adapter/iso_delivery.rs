@@ -32,7 +32,8 @@ fn a_transaction_id_pays_once_whatever_entry_its_payer_gets() {
         messages.iter().for_each(|message| deliver(&a, message));
         deliver(&b, &refund("R-1"));
     }
-    banks.directory = banks.directory.replace(A, "DDDDDEFF") + &banks.entry(branch, 0);
+    banks.rename(A, "DDDDDEFF");
+    banks.directory += &banks.entry(branch, 0);
     let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     messages.iter().for_each(|message| expect(&send(&a, message), "This repeats"));
     expect(&send(&b, &refund("R-1")), "This repeats");
@@ -81,6 +82,7 @@ fn a_new_banks_messages_come_once_the_payee_has_the_new_directory() {
     // To find this one missing makes the payee note how far it has compared.
     expect(&send(&a, &pacs_009(A, B, &uetr(2))), "undelivered");
     let new = banks.directory.clone();
+    banks.forget();
     banks.directory = banks.entry(A, 0) + &banks.entry(B, 1);
     let cursor = &mut "0".to_string();
     await_letter(&banks.start(&net.folder, 1, "b"), cursor, &uetr(2));
@@ -208,7 +210,7 @@ fn the_directory_may_list_an_adapters_own_certificate() {
     net.folder.write("b.key", &key.serialize_pem());
     std::fs::create_dir(net.folder.path("b")).unwrap();
     net.folder.write("b/adapter.toml", "tls = { certificate = '../b.pem', key = '../b.key' }");
-    net.folder.write("b/directory.toml", &banks.directory);
+    net.folder.write("b/directory.toml", &Banks::new().stated());
     let b = super::start_adapter(&net.folder, 1, "b");
     let way = format!("adapter = 'https://{}'\ncertificate = '../b.pem'", b.address);
     banks.directory = format!("{}[[banks]]\nbic = '{B}'\naccounts.EUR = 1\n{way}", banks.entry(A, 0));
@@ -250,20 +252,21 @@ fn a_standby_without_the_old_entry_knows_a_clearing_ids_payment() {
         .replace(&element("BICFI", A), &element("ClrSysMmbId/MmbId", "0210"));
     let _b = banks.start(&net.folder, 1, "b");
     deliver(&banks.start(&net.folder, 0, "first"), &message);
-    banks.directory = banks.directory.replace(A, "DDDDDEFF");
+    banks.rename(A, "DDDDDEFF");
     send(&banks.start(&net.folder, 0, "standby"), &message);
     assert_eq!(balance(&net.folder, 1), OPENING + 500, "the message has paid twice");
 }
 
 #[test]
 fn a_message_pays_once_although_its_caller_lists_only_the_banks_new_account() {
-    let (net, banks) = (start_net(), Banks::new());
+    let (net, mut banks) = (start_net(), Banks::new());
     let (folder, token) = (&net.folder, "a".repeat(32));
     let _b = banks.start(folder, 1, "b");
     std::fs::create_dir(folder.path("a")).unwrap();
     folder.write("a/token", &token);
     for (account, reply) in [(0, PAID), (8, REPEATED)] {
-        folder.write("a/directory.toml", &banks.directory.replace("EUR = 0", &format!("EUR = {account}")));
+        banks.directory = banks.directory.replace("EUR = 0", &format!("EUR = {account}"));
+        folder.write("a/directory.toml", &banks.stated());
         folder.write(
             "a/adapter.toml",
             &format!("callers = [{{ token_file = 'token', accounts = '{account}' }}]"),
@@ -281,7 +284,8 @@ fn a_message_comes_after_its_payer_has_got_another_bic_and_another_account() {
     let (net, mut banks) = (start_net(), Banks::new());
     expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
     drop(banks.start(&net.folder, 1, "b"));
-    banks.directory = banks.directory.replace(A, "DDDDDEFF").replace("EUR = 0", "EUR = 8");
+    banks.rename(A, "DDDDDEFF");
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
     let [_a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     await_letter(&b, &mut "0".into(), &uetr(1));
 }

@@ -1,8 +1,10 @@
 //! Payments from before a change of the directory, at adapters that have never had the old one.
 
+use switchyard_types::FormatVersion;
+
 use super::iso_banks::*;
 use super::messages::{expect, rejected, send};
-use super::{eventually, start_net};
+use super::{eventually, start_net, start_net_in};
 use crate::{OPENING, balance};
 
 const PAID: &str = "<TxSts>ACSC<";
@@ -71,6 +73,9 @@ fn gain_after_a_new_bic(amount: &str, payees_dir: &str) -> u64 {
     let (net, mut banks) = (start_net(), Banks::new());
     let message = by_clearing_id(&pacs_009("0210", B, &element("TxId", "1")), "0210");
     for (bic, amount, payees_dir) in [(A, "5.00", "b"), ("DDDDDEFF", amount, payees_dir)] {
+        if bic != A {
+            banks.rename(A, bic);
+        }
         banks.directory = banks.entry(B, 1) + &banks.entry(bic, 0) + "clearing_ids = ['0210']";
         let [a, _b] = [(0, bic), (1, payees_dir)].map(|(member, dir)| banks.start(&net.folder, member, dir));
         send(&a, &message.replace("5.00", amount));
@@ -79,47 +84,30 @@ fn gain_after_a_new_bic(amount: &str, payees_dir: &str) -> u64 {
 }
 
 #[test]
-fn the_payee_tells_a_standby_of_a_clearing_ids_former_bic() {
+fn a_standby_knows_a_clearing_ids_former_bic() {
     assert_eq!(gain_after_a_new_bic("6.00", "b"), 500);
 }
 
 #[test]
-fn a_repeat_pays_nothing_although_no_adapter_knows_the_former_bic() {
+fn a_repeat_pays_nothing_although_no_adapter_has_had_the_former_bic() {
     assert_eq!(gain_after_a_new_bic("5.00", "new"), 500);
 }
 
-/// A known issue: the key has the old BIC and the digest has the old text, so nothing ties the message to its line.
 #[test]
-#[should_panic(expected = "the amended message has paid again")]
-fn an_amended_message_pays_nothing_although_no_adapter_knows_the_former_bic() {
+fn an_amended_message_pays_nothing_although_no_adapter_has_had_the_former_bic() {
     assert!(gain_after_a_new_bic("6.00", "new") <= 500, "the amended message has paid again");
 }
 
 #[test]
-fn a_message_comes_if_more_members_than_can_lie_have_had_its_directory() {
-    for (old, new) in [("EUR = 1", "EUR = 9"), (A, "DDDDDEFF")] {
-        let (net, mut banks) = (start_net(), Banks::new());
-        expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
-        drop(banks.start(&net.folder, 2, "c"));
-        banks.directory = banks.directory.replace(old, new);
-        let [_a, _c, b] =
-            [(0, "a"), (2, "c"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-        await_letter(&b, &mut "0".into(), &uetr(1));
-    }
-}
-
-/// A known issue: a payer must not be believed when it says that an unknown account was the payee's, and here nobody else does.
-#[test]
-#[should_panic(expected = "the payee refuses the message")]
 fn a_message_comes_to_an_account_that_its_payee_has_never_listed() {
-    deliver_to_a_payee_that_lists("EUR = 1", "EUR = 9");
+    deliver_to_a_payee_after(|banks| banks.directory = banks.directory.replace("EUR = 1", "EUR = 9"));
 }
 
-/// The payee's only directory has `new` in the place of `old`.
-fn deliver_to_a_payee_that_lists(old: &str, new: &str) {
+/// The payee's only directory is from after the `change`.
+fn deliver_to_a_payee_after(change: impl FnOnce(&mut Banks)) {
     let (net, mut banks) = (start_net(), Banks::new());
     let a = banks.start(&net.folder, 0, "a");
-    banks.directory = banks.directory.replace(old, new);
+    change(&mut banks);
     let _b = banks.start(&net.folder, 1, "b");
     let reply = send(&a, &pacs_009(A, B, &uetr(1)));
     expect(&reply, PAID);
@@ -135,24 +123,18 @@ fn without_any_copy(test: impl FnOnce(&super::service::Http)) {
     test(&standby);
 }
 
-/// A known issue: the chain has only the message's digest.
 #[test]
-#[should_panic(expected = "the message cannot be had")]
-fn a_message_that_both_adapters_have_lost_comes() {
+fn a_message_that_both_adapters_have_lost_is_listed_until_its_bank_sends_it_again() {
     without_any_copy(|standby| {
-        let tag = standby.get("/v1/iso20022/missing").json(200)["payments"][0]["tag"].take();
-        let key = hex::decode(tag.as_str().unwrap().replace('-', "")).unwrap();
-        let peer = standby.with("content-type", "application/octet-stream");
-        let reply = peer.call("POST", "/v1/peer/reminders", &key).unwrap();
-        assert_ne!(reply.status, 404, "the message cannot be had");
+        expect(&send(standby, &pacs_009(A, A, &element("TxId", "1"))), "This repeats");
+        await_letter(standby, &mut "0".into(), &element("TxId", "1"));
+        assert!(missing(standby).is_empty());
     });
 }
 
-/// A known issue: only the payer's adapter speaks for that name.
 #[test]
-#[should_panic(expected = "the payee refuses the message")]
 fn a_message_comes_from_a_bic_that_its_payee_has_never_listed() {
-    deliver_to_a_payee_that_lists(A, "DDDDDEFF");
+    deliver_to_a_payee_after(|banks| banks.rename(A, "DDDDDEFF"));
 }
 
 #[test]
@@ -161,8 +143,9 @@ fn a_message_comes_after_its_payer_has_got_another_bic_account_and_address() {
     drop(banks.start(&net.folder, 1, "b"));
     expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
     let mut moved = Banks::new();
+    banks.rename(A, "DDDDDEFF");
     banks.directory = moved.entry_with("DDDDDEFF", 8) + &banks.entry(B, 1);
-    moved.directory = banks.directory.clone();
+    moved.directory = banks.stated();
     let (_a, b) = (moved.start(&net.folder, 0, "a"), banks.start(&net.folder, 1, "b"));
     await_letter(&b, &mut "0".into(), &uetr(1));
 }
@@ -175,8 +158,8 @@ fn missing(bank: &super::service::Http) -> Vec<serde_json::Value> {
 fn a_message_from_an_account_that_its_payee_has_never_listed_is_missing_once() {
     let (net, mut banks) = (start_net(), Banks::new());
     expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
-    // Either of two adapters at the payer's member may have it.
-    let other = Banks::new().entry_with(C, 16);
+    // Either of two adapters has had the account.
+    let other = Banks::new().entry_with(C, 0);
     banks.directory = banks.entry_with(A, 8) + &banks.entry(B, 1) + &other;
     let b = banks.start(&net.folder, 1, "b");
     assert_eq!(eventually(|| Some(missing(&b)).filter(|all| !all.is_empty())).len(), 1);
@@ -186,6 +169,7 @@ fn a_message_from_an_account_that_its_payee_has_never_listed_is_missing_once() {
 fn a_message_from_a_member_without_a_listed_bank_is_missing() {
     let (net, mut banks) = (start_net(), Banks::new());
     expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
+    banks.forget();
     banks.directory = banks.entry(B, 1);
     let b = banks.start(&net.folder, 1, "b");
     assert_eq!(eventually(|| missing(&b).pop())["from"], 0);
@@ -196,9 +180,7 @@ fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing() {
     expect_an_old_message_to_be_missing(false);
 }
 
-/// A known issue: a new comparison cannot tell whether the inbox has had the older message, and has dropped it.
 #[test]
-#[should_panic(expected = "the older message is left out")]
 fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing_under_a_new_directory() {
     expect_an_old_message_to_be_missing(true);
 }
@@ -233,29 +215,24 @@ fn expect_an_old_message_to_be_missing(has_new_directory: bool) {
         drop(standby);
         banks.directory += &banks.entry_with(B, 1).replace("EUR", "XXX");
         standby = start(&banks, &calendar, "standby");
-        eventually(|| missing(&standby).pop());
+        eventually(|| {
+            missing(&standby).into_iter().find(|its| uetr(3).contains(its["tag"].as_str().unwrap()))
+        });
     }
     let is_older = |its: &serde_json::Value| uetr(1).contains(its["tag"].as_str().unwrap());
     assert!(missing(&standby).iter().any(is_older), "the older message is left out");
 }
 
 #[test]
-fn a_member_that_has_retired_is_no_witness() {
-    use switchyard_harness::testnet::Spec;
-
-    let (mut spec, mut banks) =
-        (Spec::local(5, 40, "pbft", switchyard_types::FaultModel::Byzantine).unwrap(), Banks::new());
-    spec.test.opening_balance = OPENING;
-    let mut net = crate::fixture::Net::write(&spec);
-    net.start_all();
-    banks.directory = banks.directory.replace("EUR", "XXX");
+fn no_other_adapters_word_gives_a_bank_an_account() {
+    let (net, mut banks) = (start_net(), Banks::new());
     let [a, _c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-    banks.directory = banks.directory.replace("XXX = 1", "XXX = 11");
-    net.folder.run("member now --retire 2 --successor 3").done();
+    banks.forget();
+    banks.directory = banks.directory.replace("EUR = 1", "EUR = 9");
     let b = banks.start(&net.folder, 1, "b");
-    let reply = send(&a, &pacs_009(A, B, &uetr(1)).replace("EUR", "XXX"));
-    expect(&reply, PAID);
-    assert_eq!(inbox(&b, "after=0")["letters"], serde_json::json!([]), "the leaver's word has counted");
+    let reply = send(&a, &pacs_009(A, B, &uetr(1)));
+    [PAID, "undelivered"].iter().for_each(|part| expect(&reply, part));
+    assert_eq!(inbox(&b, "after=0")["letters"], serde_json::json!([]), "another's word has counted");
 }
 
 /// A known issue: the chain has no `TxId` beside a UETR, and the enquiry may be about a rejected message with the same UETR.
@@ -270,11 +247,13 @@ fn an_enquiry_with_both_ids_gets_its_status_although_no_adapter_has_the_message(
     assert!(ask(&ids).contains(PAID), "the settled payment gets no status");
 }
 
-/// A known issue: the copy is what a repeat, an enquiry and a return are compared with.
 #[test]
-#[should_panic(expected = "the payer's adapter has kept the name")]
 fn the_names_of_an_instant_payment_stay_only_at_the_payees_adapter() {
-    let (net, banks) = (start_net(), Banks::new());
+    [FormatVersion::V4, FormatVersion::NEWEST].into_iter().for_each(expect_no_names_at_the_payer);
+}
+
+fn expect_no_names_at_the_payer(version: FormatVersion) {
+    let (net, banks) = (start_net_in(version), Banks::new());
     let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     let named = element("Cdtr/Nm", "Flour Mill") + "</CdtTrfTxInf>";
     let paying = hold(&a, &b, pacs_008(A, B, &uetr(1)).replace("</CdtTrfTxInf>", &named));
@@ -286,6 +265,12 @@ fn the_names_of_an_instant_payment_stay_only_at_the_payees_adapter() {
     };
     let mut files = std::fs::read_dir(net.folder.path("a/data")).unwrap().flatten();
     assert!(!files.any(has_name), "the payer's adapter has kept the name");
+
+    let standby = banks.start(&net.folder, 0, "standby");
+    expect(&send(&standby, &pacs_028(&[&original(&uetr(1)), &agents(A, B)])), PAID);
+    assert!(banks.has_carried(1, "Flour Mill"));
+    assert!(!banks.has_carried(0, "Flour Mill"), "the standby has fetched the name");
+    assert_eq!(banks.has_carried(0, B), version >= FormatVersion::V5, "that version brings summaries");
 }
 
 /// A known issue: a `TxId` is forgotten with its line, so the message looks just like the repeat of a forgotten one.

@@ -1,11 +1,12 @@
-//! What only the mark in a submission's id shows of a payment. Release 0.7.0 sets none, so each case stays open for its payments.
+//! What shows a payment's group header: its digest from version 5 on, and before that the mark in its submission's id. Release
+//! 0.7.0 has set no mark, so nothing may be guessed of its payments.
 
 use switchyard_types::*;
 
 use super::iso_banks::*;
 use super::messages::{expect, rejected, send};
 use super::service::Http;
-use super::{eventually, start_net};
+use super::{eventually, start_net, start_net_in};
 use crate::fixture::{Folder, Net};
 use crate::pruned::{prune, pruning_net};
 use crate::{OPENING, balance};
@@ -16,6 +17,7 @@ const PENDING: &str = "<TxSts>PDNG<";
 #[derive(Clone, Copy, PartialEq)]
 enum Payer {
     Present,
+    BeforeVersion5,
     Release070,
 }
 
@@ -25,10 +27,35 @@ fn dated(payee: &str, day: &str) -> String {
 }
 
 impl Payer {
-    /// For release 0.7.0, it makes the submission with which that pays A's `message` to A or B. An adapter then takes the message
-    /// for a repeat, and so keeps and delivers it.
+    const MARKING: [Self; 2] = [Self::Present, Self::BeforeVersion5];
+
+    fn net(self) -> Net {
+        if self == Self::Present { start_net() } else { start_net_in(FormatVersion::V4) }
+    }
+
+    /// For release 0.7.0, it brings the `message` that has been [paid](Self::prepare) to its `payee`.
+    fn deliver(self, payee: &Http, message: &str) {
+        if self != Self::Release070 {
+            return;
+        }
+        let line = eventually(|| payee.get("/v1/iso20022/missing").json(200)["payments"].get(0).cloned());
+        let tag = hex::decode(line["tag"].as_str().unwrap().replace('-', "")).unwrap();
+        let (place, salt) = (
+            ["height", "index"].map(|name| line[name].as_u64().unwrap()),
+            blake3::keyed_hash(&[0; 32], &tag),
+        );
+        let body = encode(&(place[0], place[1] as u32, salt.as_bytes(), message));
+        // A delivery is answered without a length, which this client calls an error.
+        payee
+            .with("content-type", "application/octet-stream")
+            .call("POST", "/v1/peer/redeliveries", &body)
+            .ok();
+        await_letter(payee, &mut "0".into(), "TxId");
+    }
+
+    /// For release 0.7.0, it makes the submission with which that pays A's `message` to A or B.
     fn prepare(self, folder: &Folder, message: &str) {
-        if self == Self::Present {
+        if self != Self::Release070 {
             return;
         }
         let (payee, to) = if message.contains(B) { (B, 1) } else { (A, 0) };
@@ -74,10 +101,13 @@ fn pay_and_deliver(bank: &Http, message: &str) {
 
 /// The standby's reply to the second of two equal transfers, which were both due when the first was paid.
 fn next_days_reply(payer: Payer, payee: &str) -> String {
-    let (net, banks) = (start_net(), Banks::new());
-    let _b = banks.start(&net.folder, 1, "b");
+    let (net, banks) = (payer.net(), Banks::new());
+    let b = banks.start(&net.folder, 1, "b");
     payer.prepare(&net.folder, &dated(payee, "2025-01-06"));
-    pay_and_deliver(&banks.start(&net.folder, 0, "first"), &dated(payee, "2025-01-06"));
+    let first = banks.start(&net.folder, 0, "first");
+    payer.deliver(if payee == B { &b } else { &first }, &dated(payee, "2025-01-06"));
+    pay_and_deliver(&first, &dated(payee, "2025-01-06"));
+    drop(first);
     let standby = banks.start(&net.folder, 0, "standby");
     eventually(|| {
         Some(send(&standby, &dated(payee, "2025-01-07"))).filter(|reply| !reply.contains("undelivered"))
@@ -86,37 +116,38 @@ fn next_days_reply(payer: Payer, payee: &str) -> String {
 
 #[test]
 fn a_standby_rejects_the_next_days_equal_transfer() {
-    expect(&next_days_reply(Payer::Present, B), &rejected("AM05"));
+    Payer::MARKING.into_iter().for_each(|payer| expect(&next_days_reply(payer, B), &rejected("AM05")));
 }
 
-/// A known issue: the payee's word for the first date is not enough for a rejection.
+/// The payee's word for the first date is not enough for a rejection.
 #[test]
-#[should_panic(expected = "it gets no final answer")]
-fn a_standby_rejects_the_next_days_equal_transfer_after_0_7_0() {
+fn a_standby_neither_pays_nor_rejects_the_next_days_equal_transfer_after_0_7_0() {
     let reply = next_days_reply(Payer::Release070, B);
-    assert!(!reply.contains(PAID), "it has passed for a repeat");
-    assert!(reply.contains(&rejected("AM05")), "it gets no final answer");
+    [PENDING, "has been paid once"].iter().for_each(|part| expect(&reply, part));
 }
 
 #[test]
 fn a_standby_tells_a_late_payment_from_the_next_days() {
-    expect(&next_days_reply(Payer::Present, A), &rejected("AM05"));
+    Payer::MARKING.into_iter().for_each(|payer| expect(&next_days_reply(payer, A), &rejected("AM05")));
 }
 
-/// A known issue: only the copies have the first message's date, and here both are lost.
 #[test]
-#[should_panic(expected = "the second day's payment has passed for a repeat")]
 fn a_standby_tells_a_late_payment_of_0_7_0_from_the_next_days() {
     let reply = next_days_reply(Payer::Release070, A);
     assert!(!reply.contains("This repeats"), "the second day's payment has passed for a repeat");
+    expect(&reply, PENDING);
 }
 
 #[test]
 fn a_standby_does_not_take_the_payees_silence_for_agreement() {
-    for (payer, status) in [(Payer::Release070, PENDING), (Payer::Present, &rejected("AM05"))] {
-        let (net, banks) = (start_net(), Banks::new());
+    let taken = rejected("AM05");
+    for (payer, status) in
+        [(Payer::Release070, PENDING), (Payer::BeforeVersion5, &taken), (Payer::Present, &taken)]
+    {
+        let (net, banks) = (payer.net(), Banks::new());
         payer.prepare(&net.folder, &dated(B, "2025-01-06"));
         let both = [(0, "first"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        payer.deliver(&both[1], &dated(B, "2025-01-06"));
         pay_and_deliver(&both[0], &dated(B, "2025-01-06"));
         drop(both);
         let standby = banks.start(&net.folder, 0, "standby");
@@ -128,9 +159,10 @@ fn a_standby_does_not_take_the_payees_silence_for_agreement() {
 }
 
 fn expect_no_invented_uetr(payer: Payer) {
-    let (net, banks) = (start_net(), Banks::new());
+    let (net, banks) = (payer.net(), Banks::new());
     payer.prepare(&net.folder, &dated(A, "2025-01-06"));
     let first = banks.start(&net.folder, 0, "first");
+    payer.deliver(&first, &dated(A, "2025-01-06"));
     [dated(A, "2025-01-06"), pacs_009(A, A, &uetr(1))].iter().for_each(|one| pay_and_deliver(&first, one));
     drop(first);
     let standby = banks.start(&net.folder, 0, "standby");
@@ -141,12 +173,10 @@ fn expect_no_invented_uetr(payer: Payer) {
 
 #[test]
 fn a_statement_without_the_message_gives_no_uetr_that_the_payment_never_had() {
-    expect_no_invented_uetr(Payer::Present);
+    Payer::MARKING.into_iter().for_each(expect_no_invented_uetr);
 }
 
-/// A known issue: the tag of a `TxId` has the form of a UETR.
 #[test]
-#[should_panic(expected = "the statement invents a UETR")]
 fn a_statement_without_the_message_gives_no_uetr_that_a_payment_of_0_7_0_never_had() {
     expect_no_invented_uetr(Payer::Release070);
 }
@@ -164,12 +194,14 @@ fn try_in_vain(banks: &Banks, folder: &Folder, message: &str) {
 fn the_copy_of_a_try_that_has_not_paid_rejects_no_message_that_has() {
     for (payer, parts) in [
         (Payer::Release070, [PENDING, "has been paid once"]),
-        (Payer::Present, [&rejected("AM05"), "another date"]),
+        (Payer::BeforeVersion5, [&rejected("AM05"), "another date"]),
+        (Payer::Present, [&rejected("AM05"), "another payment has this key"]),
     ] {
-        let (net, banks, paid) = (start_net(), Banks::new(), dated(B, "2025-01-07"));
-        let _b = banks.start(&net.folder, 1, "b");
+        let (net, banks, paid) = (payer.net(), Banks::new(), dated(B, "2025-01-07"));
+        let b = banks.start(&net.folder, 1, "b");
         try_in_vain(&banks, &net.folder, &dated(B, "2025-01-06"));
         payer.prepare(&net.folder, &paid);
+        payer.deliver(&b, &paid);
         pay_and_deliver(&banks.start(&net.folder, 0, "standby"), &paid);
         let first = banks.start(&net.folder, 0, "first");
         let reply = eventually(|| Some(send(&first, &paid)).filter(|it| !it.contains("PDNG")));
@@ -181,10 +213,13 @@ fn the_copy_of_a_try_that_has_not_paid_rejects_no_message_that_has() {
 }
 
 fn expect_the_letter_that_has_paid(payer: Payer) {
-    let (net, banks, paid) = (start_net(), Banks::new(), dated(A, "2025-01-07"));
+    let (net, banks, paid) = (payer.net(), Banks::new(), dated(A, "2025-01-07"));
     try_in_vain(&banks, &net.folder, &dated(A, "2025-01-06"));
     payer.prepare(&net.folder, &paid);
-    expect(&send(&banks.start(&net.folder, 0, "standby"), &paid), PAID);
+    let standby = banks.start(&net.folder, 0, "standby");
+    payer.deliver(&standby, &paid);
+    expect(&send(&standby, &paid), PAID);
+    drop(standby);
 
     let first = banks.start(&net.folder, 0, "first");
     let feed = first.get("/v1/feed").json(200);
@@ -196,6 +231,10 @@ fn expect_the_letter_that_has_paid(payer: Payer) {
         !inbox(&first, "after=0").to_string().contains("2025-01-06"),
         "the letter has the unpaid try's date"
     );
+    if payer == Payer::Release070 {
+        // Only the standby's letter has shown which of the two has paid.
+        return [paid, dated(A, "2025-01-06")].iter().for_each(|one| expect(&send(&first, one), PENDING));
+    }
     pay_and_deliver(&first, &paid);
     drop(first);
     for file in ["inbox.db", "inbox.db-wal"] {
@@ -206,12 +245,10 @@ fn expect_the_letter_that_has_paid(payer: Payer) {
 
 #[test]
 fn a_reminder_brings_only_the_try_that_has_paid() {
-    expect_the_letter_that_has_paid(Payer::Present);
+    Payer::MARKING.into_iter().for_each(expect_the_letter_that_has_paid);
 }
 
-/// A known issue: the first adapter cannot tell its copy from one whose payment it has signed just before it stopped.
 #[test]
-#[should_panic(expected = "the letter has the unpaid try's date")]
 fn a_reminder_brings_only_the_try_that_0_7_0_has_paid() {
     expect_the_letter_that_has_paid(Payer::Release070);
 }
@@ -236,7 +273,7 @@ fn amend_after_the_old_account_has_gone_to_a_customer(payer: Payer) {
         pacs_009(A, B, &uetr(1)).replace("5.00", "6.00"),
     );
     await_status(&a, 200);
-    expect(&send(&a, &amended), PENDING);
+    expect(&send(&a, &amended), &rejected("AM05"));
     let _b = banks.start(&net.folder, 1, "b");
     assert!(!send(&a, &amended).contains(PAID), "the amended message has paid again");
 }
@@ -246,9 +283,7 @@ fn an_amended_message_pays_nothing_although_the_old_account_has_gone_to_a_custom
     amend_after_the_old_account_has_gone_to_a_customer(Payer::Present);
 }
 
-/// A known issue: all that the adapter can learn of the first line would be true of a customer's too.
 #[test]
-#[should_panic(expected = "the amended message has paid again")]
 fn an_amended_message_of_0_7_0_pays_nothing_although_the_old_account_has_gone_to_a_customer() {
     amend_after_the_old_account_has_gone_to_a_customer(Payer::Release070);
 }
@@ -266,9 +301,7 @@ fn a_reminder_brings_a_repeat_that_has_the_uetr_and_another_date() {
     await_letter(&banks.start(&net.folder, 0, "standby"), &mut "0".into(), &uetr(1));
 }
 
-/// A known issue: the line looks just like a customer's, which has no message.
 #[test]
-#[should_panic(expected = "the payment of 0.7.0 is left out")]
 fn a_message_of_0_7_0_from_an_account_that_its_payee_has_never_listed_is_missing() {
     let (net, mut banks) = (start_net(), Banks::new());
     Payer::Release070.prepare(&net.folder, &pacs_009(A, B, &uetr(1)));

@@ -61,7 +61,10 @@ fn a_customers_line_uses_no_key_of_a_bank() {
 #[test]
 fn payments_without_a_uetr_follow_their_bank_through_new_bics() {
     let (net, mut banks, ids) = (start_net(), Banks::new(), element("TxId", "1"));
-    for bic in [A, NEW, "OOOODEFF"] {
+    for (former, bic) in [("", A), (A, NEW), (NEW, "OOOODEFF")] {
+        if bic != A {
+            banks.rename(former, bic);
+        }
         banks.directory = banks.entry(bic, 0) + &banks.entry(B, 1);
         let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
         pay_and_deliver(&a, &pacs_009(A, B, &ids));
@@ -78,6 +81,9 @@ fn payments_without_a_uetr_follow_their_bank_through_new_bics() {
 fn a_transaction_id_pays_nothing_under_a_new_bic_at_a_new_adapter() {
     let (net, mut banks) = (start_net(), Banks::new());
     for bic in [A, NEW] {
+        if bic != A {
+            banks.rename(A, bic);
+        }
         banks.directory = banks.entry(bic, 0) + &banks.entry(B, 1);
         let [a, _b] = [(0, bic), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
         send(&a, &pacs_009(bic, B, &element("TxId", "1")));
@@ -86,14 +92,16 @@ fn a_transaction_id_pays_nothing_under_a_new_bic_at_a_new_adapter() {
 }
 
 #[test]
-fn a_bank_with_the_old_directory_tells_a_new_adapter_of_the_old_bic_while_the_payee_is_down() {
+fn a_new_adapter_knows_the_old_bic_while_every_other_is_down() {
     let (net, mut banks) = (start_net(), Banks::new());
-    let [a, b, _c] =
-        [(0, "a"), (1, "b"), (2, "c")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     pay_and_deliver(&a, &pacs_009(A, B, &element("TxId", "1")));
     drop((a, b));
-    banks.directory = banks.directory.replace(A, NEW);
-    expect(&send(&banks.start(&net.folder, 0, "new"), &pacs_009(NEW, B, &element("TxId", "1"))), PENDING);
+    banks.rename(A, NEW);
+    expect(
+        &send(&banks.start(&net.folder, 0, "new"), &pacs_009(NEW, B, &element("TxId", "1"))),
+        &rejected("AM05"),
+    );
     assert_eq!(balance(&net.folder, 1), OPENING + 500);
 }
 
@@ -105,12 +113,14 @@ fn payments_without_a_uetr_follow_a_branch_to_its_head_office() {
     for (id, beside) in [("1", String::new()), ("2", banks.entry_with(A, 8))] {
         let (ids, payee) = (element("TxId", id), banks.entry_with(B, 1));
         let [old, new] = [BRANCH, A].map(|bic| banks.entry_with(bic, 0));
-        let mut start = |directory: String| {
+        banks.forget();
+        let start = |banks: &mut Banks, directory: String| {
             banks.directory = directory + &payee;
             [0, 1].map(|member| banks.start(&net.folder, member, &format!("{id}-{member}")))
         };
-        pay_and_deliver(&start(old + &beside)[0], &pacs_009(BRANCH, B, &ids));
-        let [a, b] = start(new);
+        pay_and_deliver(&start(&mut banks, old + &beside)[0], &pacs_009(BRANCH, B, &ids));
+        banks.rename(BRANCH, A);
+        let [a, b] = start(&mut banks, new);
         expect(&send(&a, &pacs_009(A, B, &ids)), &rejected("AM05"));
         expect(&send(&a, &pacs_028(&[&original(&ids), &agents(A, B)])), PAID);
         expect(&send(&b, &pacs_004(B, A, &(element("RtrId", "R") + &original(&ids)))), PAID);
@@ -121,7 +131,7 @@ fn payments_without_a_uetr_follow_a_branch_to_its_head_office() {
 #[test]
 fn an_old_uetr_pays_nothing_from_a_new_account() {
     let (mut calendar, mut banks, token) = (Calendar::start(None), Banks::new(), "t".repeat(32));
-    for (account, amount, status) in [(0, "5", PAID), (4, "6", PENDING)] {
+    for (account, amount, status) in [(0, "5", PAID), (4, "6", &rejected("AM05"))] {
         banks.directory = (banks.entry_with(A, account) + &banks.entry_with(B, 1)).replace("EUR", "XXX");
         let (folder, dir) = (&calendar.net.folder, format!("a-{account}"));
         let with_caller = |line: &str| {
@@ -152,15 +162,15 @@ fn a_branch_with_a_bic_of_its_own_is_not_taken_for_its_head_office() {
     let both = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     [&ids, &uetr(1)].iter().for_each(|ids| pay_and_deliver(&both[0], &pacs_009(BRANCH, B, ids)));
     drop(both);
-    banks.directory = banks.directory.replace(BRANCH, NEW);
+    banks.rename(BRANCH, NEW);
     let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(NEW, B)])), PAID);
     let back = |bic| send(&b, &pacs_004(B, bic, &(element("RtrId", bic) + &original(&uetr(1)))));
-    expect(&back(BRANCH), &rejected("NOOR"));
-    expect(&back(NEW), PAID);
+    expect(&back(A), &rejected("NOOR"));
+    [BRANCH, NEW].iter().for_each(|bic| expect(&back(bic), PAID));
     drop(a);
-    expect(&send(&banks.start(&net.folder, 0, "standby"), &pacs_009(NEW, B, &ids)), PENDING);
-    assert_eq!(balance(&net.folder, 1), OPENING + 900);
+    expect(&send(&banks.start(&net.folder, 0, "standby"), &pacs_009(NEW, B, &ids)), &rejected("AM05"));
+    assert_eq!([1, 8].map(|account| balance(&net.folder, account)), [OPENING + 800, OPENING]);
 }
 
 /// B returns a payment without a UETR to A's new BIC, at the adapter of A in `dir`. Gives the return.
@@ -169,7 +179,7 @@ fn return_to_a_new_bic(folder: &crate::fixture::Folder, banks: &mut Banks, dir: 
     let both = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(folder, member, dir));
     pay_and_deliver(&both[0], &pacs_009(A, B, &ids));
     drop(both);
-    banks.directory = banks.directory.replace(A, NEW);
+    banks.rename(A, NEW);
     let [_a, b] = [(0, dir), (1, "b")].map(|(member, dir)| banks.start(folder, member, dir));
     let back = pacs_004(B, NEW, &(element("RtrId", "R") + &original(&ids)));
     pay_and_deliver(&b, &back);
@@ -182,12 +192,12 @@ fn a_return_under_a_former_bics_key_comes_to_one_standby_and_is_not_rejected_by_
     let back = return_to_a_new_bic(&net.folder, &mut banks, "a-standby");
     let reply = send(&banks.start(&net.folder, 1, "b-standby"), &back);
     [PAID, "This repeats"].iter().for_each(|part| expect(&reply, part));
-    // Only the other bank's adapter can tell whether a new return has an original.
-    expect(&send(&banks.start(&net.folder, 1, "b-third"), &back.replace(">R<", ">S<")), PENDING);
+    expect(&send(&banks.start(&net.folder, 1, "b-third"), &back.replace(">R<", ">S<")), PAID);
+    assert_eq!(balance(&net.folder, 0), OPENING - 300);
 }
 
 #[test]
-fn a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic() {
+fn a_paid_return_is_not_rejected_although_no_adapter_has_had_the_former_bic() {
     let (net, mut banks) = (start_net(), Banks::new());
     let back = return_to_a_new_bic(&net.folder, &mut banks, "a");
     let [_a, b] =
@@ -198,9 +208,7 @@ fn a_paid_return_is_not_rejected_although_no_adapter_knows_the_former_bic() {
     assert_eq!(balance(&net.folder, 0), OPENING - 400);
 }
 
-/// A known issue: the directory changes just as it does when a bank gets a new BIC, and that bank's `TxId` must not pay again.
 #[test]
-#[should_panic(expected = "the newcomer is taken for the leaver")]
 fn a_new_bank_with_a_leavers_account_has_transaction_ids_of_its_own() {
     let (net, mut banks) = (start_net(), Banks::new());
     let [_, newcomers] = [A, NEW].map(|bic| {
@@ -209,6 +217,7 @@ fn a_new_bank_with_a_leavers_account_has_transaction_ids_of_its_own() {
         send(&a, &pacs_009(bic, B, &element("TxId", "1")))
     });
     assert!(!newcomers.contains(&rejected("AM05")), "the newcomer is taken for the leaver");
+    assert_eq!(balance(&net.folder, 1), OPENING + 1000);
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod iso_marks;
 mod iso_mentions;
 mod iso_model;
 mod iso_owners;
+mod iso_salts;
 mod json;
 mod keys;
 mod messages;

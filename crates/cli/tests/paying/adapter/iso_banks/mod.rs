@@ -1,5 +1,8 @@
 //! Three banks with euros and dollars, each behind a load balancer, and small messages for them.
 
+mod clerk;
+
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
@@ -7,6 +10,7 @@ use std::thread::{JoinHandle, spawn};
 
 use serde_json::Value;
 
+use self::clerk::Clerk;
 use super::messages::send;
 use super::service::{Adapter, Http};
 use crate::fixture::Folder;
@@ -19,18 +23,31 @@ pub const C: &str = "CCCCITMM";
 struct Balancer {
     address: String,
     target: Arc<Mutex<String>>,
+    /// All that it has passed on, either way.
+    traffic: Arc<Mutex<Vec<u8>>>,
 }
 
 impl Balancer {
     fn start() -> Self {
         let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<String>>::default());
-        let balancer = Self { address: listener.local_addr().unwrap().to_string(), target: target.clone() };
+        let (address, traffic) =
+            (listener.local_addr().unwrap().to_string(), Arc::<Mutex<Vec<u8>>>::default());
+        let balancer = Self { address, target: target.clone(), traffic: traffic.clone() };
         spawn(move || {
             for near in listener.incoming().flatten() {
                 let Ok(far) = TcpStream::connect(&*target.lock().unwrap()) else { continue };
                 for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)]
                 {
-                    spawn(move || drop((std::io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both))));
+                    let (traffic, mut bytes) = (traffic.clone(), [0; 8192]);
+                    spawn(move || {
+                        while let Ok(count @ 1..) = from.read(&mut bytes) {
+                            traffic.lock().unwrap().extend(&bytes[..count]);
+                            if to.write_all(&bytes[..count]).is_err() {
+                                break;
+                            }
+                        }
+                        to.shutdown(Shutdown::Both).ok();
+                    });
                 }
             }
         });
@@ -40,8 +57,9 @@ impl Balancer {
 
 pub struct Banks {
     balancers: [Balancer; 3],
-    /// The one that adapters get as they start.
+    /// Adapters get these entries as they start, with the histories that the `clerk` adds.
     pub directory: String,
+    clerk: Mutex<Clerk>,
     pub instant_seconds: u16,
 }
 
@@ -50,10 +68,32 @@ impl Banks {
         let mut banks = Self {
             balancers: [(); 3].map(|()| Balancer::start()),
             directory: String::new(),
+            clerk: Mutex::default(),
             instant_seconds: 600,
         };
         banks.directory = [A, B, C].iter().zip(0..).map(|(bic, member)| banks.entry(bic, member)).collect();
         banks
+    }
+
+    /// Gives a bank a new BIC.
+    pub fn rename(&mut self, old: &str, new: &str) {
+        self.directory = self.directory.replace(&format!("'{old}'"), &format!("'{new}'"));
+        self.clerk.lock().unwrap().replaced.push((old.into(), new.into()));
+    }
+
+    /// The next directories lack all that the earlier ones had.
+    pub fn forget(&mut self) {
+        self.clerk = Mutex::default();
+    }
+
+    /// The text of `directory.toml`.
+    pub fn stated(&self) -> String {
+        self.clerk.lock().unwrap().state(&self.directory)
+    }
+
+    /// Whether another adapter has sent this `text` to the member's.
+    pub fn has_carried(&self, member: usize, text: &str) -> bool {
+        String::from_utf8_lossy(&self.balancers[member].traffic.lock().unwrap()).contains(text)
     }
 
     pub fn entry(&self, bic: &str, member: usize) -> String {
@@ -94,7 +134,7 @@ impl Banks {
         dir: &str,
     ) -> Adapter {
         std::fs::create_dir_all(folder.path(dir)).unwrap();
-        folder.write(&format!("{dir}/directory.toml"), &self.directory);
+        folder.write(&format!("{dir}/directory.toml"), &self.stated());
         folder.write(&format!("{dir}/adapter.toml"), &format!("instant_seconds = {}", self.instant_seconds));
         let line = format!("adapter --member {member} --dir {dir} --listen 127.0.0.1:0 --timeout 100");
         let adapter = Adapter::start(command(&line));
