@@ -194,8 +194,10 @@ impl Adapter {
                 continue;
             }
             let message = self.evidence_of_sent(other.first.clone()).await?.message;
-            if let Some(payer) = message.and_then(|its| directory.bank(&its.payer).ok()) {
-                require!(payer.bic != bank.bic, Conflict, "{TAKEN}");
+            let bearers = message.map(|its| directory.bearers(&its.payer)).unwrap_or_default();
+            if let Some(payer) = bearers.iter().find(|its| its.history.has_had(other.payer())) {
+                // The message's name may stand for another bank by now.
+                require!(![payer, &bearers[0]].iter().any(|its| its.bic == bank.bic), Conflict, "{TAKEN}");
                 continue;
             }
             self.require_other_message(instruction, &other.first).await?;
