@@ -40,6 +40,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Dealing pieces](decisions/dealing-pieces.md)
 - [Every protocol orders one hash chain of proposals](decisions/one-chain-of-proposals.md)
 - [Failing over quickly without making overload worse](decisions/client-failover.md)
+- [Fences that cannot repeat, and keys that return](decisions/fences-and-keys-that-return.md)
 - [Fitting 49 validators on one machine](decisions/fitting-49-on-one-machine.md)
 - [Four limits that stay](decisions/four-limits-that-stay.md)
 - [Freshness is a proof](decisions/freshness-is-a-proof.md)
@@ -80,6 +81,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Old names from peers](decisions/old-names-from-peers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md)
 - [One deadline for a leader](decisions/one-deadline.md)
+- [One function judges a decision, and a seal binds its process](decisions/one-judge-of-decisions.md)
 - [One outdated address](decisions/one-outdated-address.md)
 - [One requester](decisions/one-requester.md)
 - [One schedule](decisions/one-schedule.md)
@@ -139,6 +141,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What a client can make a validator hold or do](decisions/answering-clients.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
+- [What an ISO 20022 message asks for](decisions/what-an-iso-message-asks-for.md)
 - [What identifies an ISO 20022 payment](decisions/what-identifies-an-iso-payment.md)
 - [What version 4 has changed](decisions/what-version-4-must-change.md)
 - [When to take snapshots, and how to fetch one](decisions/snapshots.md)
@@ -248,6 +251,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A kept post waited for the next payment](bugs/a-kept-post-waited-for-a-payment.md)
 - [A key that can never sign was called unavailable](bugs/a-key-that-never-signs-was-called-unavailable.md)
 - [A laggard never asked for further payers](bugs/a-laggard-never-asked-for-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A laggard under load never caught up](bugs/a-laggard-under-load-never-caught-up.md)
 - [A late validator refused a client that had been posted again](bugs/a-late-validator-missed-a-new-post.md)
 - [A later loss dropped what an interrupted loss had kept](bugs/an-interrupted-loss-was-forgotten.md)
 - [A leaver on an empty disk could not help a recovery](bugs/a-leavers-empty-disk-had-no-link.md)
