@@ -24,6 +24,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
 - [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
 - [A liar with no script](decisions/a-liar-with-no-script.md)
+- [A message without a copy](decisions/a-message-without-a-copy.md)
 - [A pace for reads](decisions/a-pace-for-reads.md)
 - [A pace that swung](decisions/a-pace-that-swung.md)
 - [A second path for links that lose packets](decisions/a-second-path.md)
@@ -129,6 +130,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The archive](decisions/the-archive.md)
 - [The backstop](decisions/the-backstop.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
+- [The directory states each bank's history](decisions/the-directory-states-each-banks-history.md)
 - [The ledger's notes](decisions/the-ledgers-notes.md)
 - [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)
 - [The pace follows queueing](decisions/pacing.md)
@@ -140,6 +142,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Votes share packets when no quorum waits for them](decisions/sharing-packets.md)
 - [What a client can make a validator hold or do](decisions/answering-clients.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
+- [What a message's digest shows](decisions/what-a-digest-shows.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
 - [What an ISO 20022 message asks for](decisions/what-an-iso-message-asks-for.md)
 - [What identifies an ISO 20022 payment](decisions/what-identifies-an-iso-payment.md)
