@@ -46,6 +46,8 @@ pub enum StartError {
     File(#[from] FileError),
     #[error(transparent)]
     Key(switchyard_client::Error),
+    #[error("cannot find the time zone {0}. Install the package tzdata, or set TZ to a zone that this machine has")]
+    TimeZone(String),
     #[error("cannot listen at {address}: {cause}")]
     Listen { address: SocketAddr, cause: std::io::Error },
 }
@@ -82,6 +84,9 @@ pub struct Service {
 impl Service {
     /// Asks nothing of the network, which may be down. It must run on a runtime with several threads.
     pub async fn open(client: Client, options: Options) -> Result<Self, StartError> {
+        if let Some(zone) = crate::time::missing_zone() {
+            return Err(StartError::TimeZone(zone));
+        }
         let config = Config::load(&options.folder, options.listen)?;
         let client = client.starting_at(options.member).map_err(|error| config.error(error))?;
         let (data, lock) = database::lock_folder(&options.folder)?;

@@ -23,3 +23,13 @@ pub fn show(time: Timestamp) -> String {
 pub fn ago(span: Duration, block_time: Timestamp) -> Timestamp {
     Timestamp(block_time.min(switchyard_client::now()).0.saturating_sub((Timestamp(0) + span).0))
 }
+
+/// The time zone that this machine is set to, if it cannot be found. A machine without any setting is in UTC.
+pub fn missing_zone() -> Option<String> {
+    const SETTING: &str = "/etc/localtime";
+    let named = match std::env::var_os("TZ") {
+        Some(zone) => format!("{}, which TZ names", zone.display()),
+        None => std::fs::symlink_metadata(SETTING).ok().map(|_| format!("that {SETTING} names"))?,
+    };
+    jiff::tz::TimeZone::try_system().is_err().then_some(named)
+}

@@ -100,6 +100,11 @@ impl Index {
         Ok((Self(database.readers()), IndexWriter::new(database, keeping)))
     }
 
+    /// Fails if anybody else may have written the files.
+    pub fn check_custody(&self) -> Result<()> {
+        Ok(self.0.check_custody()?)
+    }
+
     pub fn span(&self) -> Result<Span> {
         let mut spans = self.0.query("SELECT base, tip, bookmark FROM span", [], |row| {
             let height = |column| row.get(column).map(|height: i64| Height(height as u64));

@@ -5,6 +5,7 @@ mod custody;
 mod seal;
 #[cfg(test)]
 mod tests;
+mod watch;
 mod writer;
 
 use std::fs::{DirBuilder, File};
@@ -38,10 +39,9 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
     Ok((data, lock))
 }
 
-/// Opens the file's one writer with these `settings`, and runs the statements that make its empty `tables`.
+/// Opens the file's one writer with these `settings`, and runs the statements that make its empty `tables`. It reads the whole
+/// file first, since nothing but the contents tells an image of a running disk from the disk itself.
 pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileError> {
-    let is_unbroken = custody::is_unbroken(path);
-    let seals = custody::intended_seals(path);
     let mut connection = Connection::open(path).map_err(damaged(path))?;
     // Closing would otherwise write a log that has been refused into a file that may be good.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(damaged(path))?;
@@ -51,17 +51,20 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileE
     if format > FORMAT {
         return Err(FileError::new(path, "a later release has written this database"));
     }
-    let is_own = is_unbroken
-        || seals.zip(seal::value(&connection).ok()).is_some_and(|(seals, seal)| seals.contains(&seal));
-    if !is_own && !seal::is_intact(&connection).map_err(damaged(path))? {
+    // The first read makes the log's files.
+    let begin = "PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY; SELECT count(*) FROM sqlite_schema";
+    connection.execute_batch(begin).map_err(damaged(path))?;
+    let custody = Custody::take(path).map_err(|error| {
+        FileError::new(path, format!("cannot watch it: {error}. Raise the limits in /proc/sys/fs/inotify"))
+    })?;
+    if !seal::is_intact(&connection).map_err(damaged(path))? {
         return Err(FileError::new(path, TORN));
     }
-    set_up(&mut connection, tables).map_err(damaged(path))?;
-    Ok(Database { connection, custody: Custody::take(path).into() })
+    custody.change(|| set_up(&mut connection, tables)).map_err(damaged(path))?;
+    Ok(Database { connection, custody: custody.into() })
 }
 
 fn set_up(connection: &mut Connection, tables: &str) -> rusqlite::Result<()> {
-    connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY")?;
     let transaction = connection.transaction()?;
     transaction.execute_batch(&format!("{tables}; {}; PRAGMA user_version = {FORMAT}", ages::TABLE))?;
     seal::keep(&transaction)?;
@@ -86,12 +89,7 @@ impl Database {
     ) -> rusqlite::Result<T> {
         self.custody.change(|| {
             let transaction = self.connection.transaction()?;
-            let (before, result) = (seal::value(&transaction)?, change(&transaction)?);
-            let (after, stamp) = (seal::value(&transaction)?, rand::random());
-            if after != before {
-                transaction.pragma_update(None, "application_id", stamp)?;
-            }
-            custody::note_intent(&self.custody.path, [before, after], stamp).ok();
+            let result = change(&transaction)?;
             transaction.commit().map(|()| result)
         })
     }
@@ -138,6 +136,10 @@ pub struct Readers {
 }
 
 impl Readers {
+    pub fn check_custody(&self) -> rusqlite::Result<()> {
+        self.custody.check()
+    }
+
     /// Runs one query. Its rows are few and it never waits for the writer, so it may run on a thread of the runtime.
     pub fn query<T>(
         &self,
@@ -150,8 +152,8 @@ impl Readers {
         let connection = idle.map_or_else(|| Connection::open_with_flags(&self.custody.path, flags), Ok)?;
         let rows =
             connection.prepare_cached(sql).and_then(|mut query| query.query_map(values, read)?.collect());
-        self.custody.check()?;
         self.idle.lock().push(connection);
+        self.custody.check()?;
         rows
     }
 }

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::Visit;
 use crate::problem::{Kind, Result, require};
 
-const ARRIVAL_MAX: Duration = Duration::from_secs(30);
+pub(super) const ARRIVAL_MAX: Duration = Duration::from_secs(30);
 
 /// What a route takes as its body.
 pub struct BodyRule {

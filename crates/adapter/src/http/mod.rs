@@ -3,6 +3,7 @@
 mod body;
 mod connection;
 mod gate;
+mod parameters;
 mod reply;
 mod room;
 mod server;
@@ -10,6 +11,7 @@ mod server;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::middleware::map_request_with_state;
 use axum::routing::get;
 use bytes::Bytes;
 use utoipa::OpenApi;
@@ -38,9 +40,11 @@ pub fn router(adapter: Arc<Adapter>) -> Router {
     let (router, mut description) = routes.split_for_parts();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", token);
+    let known = Arc::new(parameters::Parameters::of(&description));
     let description = Bytes::from(description.to_pretty_json().expect("a description is plain data"));
     router
         .route("/openapi.json", get(([("content-type", reply::JSON)], description)))
+        .route_layer(map_request_with_state(known, parameters::refuse_unknown))
         .fallback(async || Kind::NoSuchRoute.because("there is no such route. /openapi.json lists them"))
         .with_state(adapter)
 }

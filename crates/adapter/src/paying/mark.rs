@@ -6,7 +6,7 @@
 //! | Bits | |
 //! |---|---|
 //! | 1 | The lines' messages have no UETR. |
-//! | 24 | A count, which keeps the ids of one millisecond apart. |
+//! | 24 | A [count](Count), which keeps the ids of one millisecond apart. |
 //! | 24 | A hash of all that, under the `author`'s key. |
 //! | 24 | The same under the key of the `terms`. |
 
@@ -47,6 +47,22 @@ impl Mark {
     }
 }
 
+/// It begins anew at random in each millisecond. One that ran on would show a payee how much its payer sends to others.
+#[derive(Default)]
+pub struct Count {
+    millisecond: u64,
+    last: u32,
+}
+
+impl Count {
+    pub fn next(&mut self, time: Timestamp) -> u32 {
+        let millisecond = time.0 / 1_000;
+        let goes_on = std::mem::replace(&mut self.millisecond, millisecond) == millisecond;
+        self.last = if goes_on { self.last.wrapping_add(1) } else { rand::random() };
+        self.last
+    }
+}
+
 /// Anybody can read that, on the word of the submission's signer.
 pub fn lacks_uetr(SubmissionId(id): SubmissionId) -> bool {
     is_marked(&id) && id[6] & LACKS_UETR != 0
@@ -66,6 +82,16 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
+
+    #[test]
+    fn the_count_keeps_a_milliseconds_ids_apart_and_says_nothing_of_earlier_ones() {
+        let mut count = Count::default();
+        let mut in_millisecond = |its: u64| [0, 1, 999].map(|micros| count.next(Timestamp(its * 1_000 + micros)));
+        let all = Vec::from_iter((1..100).map(&mut in_millisecond));
+        assert!(all.iter().all(|[first, _, last]| last.wrapping_sub(*first) == 2));
+        let steps = all.windows(2).map(|pair| pair[1][0].wrapping_sub(pair[0][2]) % (1 << 24));
+        assert!(HashSet::<_>::from_iter(steps).len() > 90);
+    }
 
     #[test]
     fn an_id_keeps_its_time_and_shows_its_mark_to_its_author() {

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use super::claims::Claim;
 use super::keys::KeyNumber;
-use super::mark::Mark;
+use super::mark::{Count, Mark};
 use super::strays::Strays;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
@@ -83,7 +83,7 @@ impl Sender {
             submissions.iter().for_each(|submission| strays.add(submission.clone(), Some(stored.clone())));
             unfinished.extend(submissions);
         }
-        let (mut lines_max, mut marked) = (HashMap::default(), rand::random());
+        let (mut lines_max, mut marked) = (HashMap::default(), Count::default());
         let queue = database::group_commit("signer", move |orders| {
             let (submissions, groups) = sign_all(orders, &mut lines_max, &mut marked);
             match database.write(|transaction| store(transaction, &submissions, finished.try_iter())) {
@@ -143,7 +143,7 @@ impl Adapter {
 fn sign_all(
     mut orders: Vec<Order>,
     lines_max: &mut HashMap<KeyNumber, usize>,
-    marked: &mut u32,
+    marked: &mut Count,
 ) -> (Vec<Submission>, Vec<Vec<Order>>) {
     orders.retain(|order| !order.tenure.has_ended());
     // The sort is stable, so an account's lines with one mark keep the order of their requests.
@@ -152,6 +152,11 @@ fn sign_all(
     while let Some((key, mark, tenure)) =
         orders.front().map(|first| (first.key, first.mark, first.tenure.clone()))
     {
+        // A copy over the index may have shown only since these keys were looked up.
+        if let Err(problem) = orders[0].adapter.index.check_custody() {
+            fail(orders, &problem);
+            break;
+        }
         let fits = |next: &&Order| (next.key, next.mark) == (key, mark) && Arc::ptr_eq(&next.tenure, &tenure);
         let most = lines_max.get(&key).copied().unwrap_or(SUBMISSION_LINES_MAX);
         let wanted = orders.iter().take(most).take_while(fits).count();
@@ -190,14 +195,14 @@ fn sign_most<T>(
     }
 }
 
-fn sign(group: &[Order], marked: &mut u32) -> Result<Submission, Error> {
+fn sign(group: &[Order], marked: &mut Count) -> Result<Submission, Error> {
     let Order { adapter, tenure, key, mark, .. } = &group[0];
     let terms = tenure.terms(*key).expect("a payment's tenure has the fence of its key");
     let action = Action::Lines(group.iter().map(|order| order.line.clone()).collect());
     let (client, signer) = (&adapter.client, &*adapter.keys.get(*key).signer);
     let Some(mark) = mark else { return client.try_sign(terms, signer, None, action) };
-    *marked = marked.wrapping_add(1);
-    client.try_sign_as(mark.id(client.id_time(), *marked), terms, signer, None, action)
+    let time = client.id_time();
+    client.try_sign_as(mark.id(time, marked.next(time)), terms, signer, None, action)
 }
 
 fn fail(orders: impl IntoIterator<Item = Order>, problem: &Problem) {

@@ -50,6 +50,7 @@ impl From<StartError> for Failure {
         match error {
             StartError::File(file) => file.into(),
             StartError::Key(error) => error.into(),
+            StartError::TimeZone(_) => Self::input("usage", error),
             StartError::Listen { .. } => Self::not_now("system", error),
         }
     }

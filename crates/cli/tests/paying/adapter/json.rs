@@ -157,3 +157,40 @@ fn the_books_agree(a: &Http, b: &Http) {
     assert_eq!(kinds(awaited["entries"].as_array().unwrap()), "credit");
     a.get(&format!("/v1/feed?after=1-{}", "0".repeat(64))).fails(400, "malformed");
 }
+
+#[test]
+fn no_route_ignores_a_parameter() {
+    let net = start_net();
+    let adapter = start_adapter(&net.folder, 0, "a");
+    adapter.pay("order?hold_seconds=60", &order(0, 1, "5.00")).fails(400, "malformed");
+    adapter.pay("order?from=0", &order(0, 1, "5.00")).fails(400, "malformed");
+    adapter.get("/v1/payments/order?from=0").fails(404, "not_found");
+    let description = adapter.get("/openapi.json").json(200);
+    for (path, methods) in description["paths"].as_object().unwrap() {
+        let path = Vec::from_iter(path.split('/').map(|part| if part.starts_with('{') { "0" } else { part }));
+        for (method, route) in methods.as_object().unwrap() {
+            let refuses = |query: &str, body: &str, fault: &str| {
+                let reply = adapter.call(&method.to_uppercase(), &(path.join("/") + query), body.as_bytes()).unwrap();
+                assert!(reply.status == 400 && reply.body.contains(fault), "{method} {path:?}: {reply:?}");
+            };
+            refuses("?colour=red", "", "unknown parameter `colour`");
+            if route["requestBody"].is_null() {
+                refuses("", r#"{"colour": "red"}"#, "takes no body");
+            } else if route["requestBody"]["content"]["application/json"].is_object() {
+                refuses("", r#"{"colour": "red"}"#, "unknown field `colour`");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_adapter_does_not_start_in_a_time_zone_that_it_cannot_find() {
+    let net = start_net();
+    let start = |zone: &str| {
+        let mut command = net.folder.command("adapter --member 0 --dir a --listen 127.0.0.1:0");
+        command.env("TZ", zone);
+        super::service::Adapter::try_start(command).map(drop)
+    };
+    assert!(start("Asia/Atlantis").unwrap_err().to_string().contains("time zone Asia/Atlantis"));
+    assert_eq!(["", "UTC", "JST-9"].map(start), [Ok(()), Ok(()), Ok(())]);
+}

@@ -82,7 +82,8 @@ fn an_account_brings_its_payments_to_a_new_key(folder: &Folder) {
     std::thread::scope(|scope| {
         let repeat = scope.spawn(|| insist(&new, "moved", 9));
         std::thread::sleep(Duration::from_millis(500));
-        drop(stall);
+        // Closing it would stop the adapter.
+        stall.execute_batch("ROLLBACK").unwrap();
         assert_eq!(repeat.join().unwrap()["repeat"], true, "a new key has paid twice");
     });
 }
