@@ -19,6 +19,11 @@ An index that claims the newest block and lacks an earlier payment pays that key
 | A thread that reads the events | A signature could come before it wakes. So each query and each signing asks the kernel whether an event waits, which is one `ioctl`. |
 | A queue for each database | A user has 128 by default, which containers share. The process has one. |
 
+## What failed
+
+The first version stopped 57 of 120 adapters that were started at once after a kill. Linux frees a dead process's memory after `wait` has returned, and only then closes the mapped file `-shm`.
+Leaving that file unwatched would let a copy of it alone take the database back to an earlier commit. So each start removes it, and SQLite makes a new one from the log.
+
 ## What it costs
 
 Each start takes as long as reading the database, as a start after a power cut did before. The two expected failures about that delay are gone with the shortcut that they tested, and the known issues keep the delay.

@@ -42,6 +42,9 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
 /// Opens the file's one writer with these `settings`, and runs the statements that make its empty `tables`. It reads the whole
 /// file first, since nothing but the contents tells an image of a running disk from the disk itself.
 pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileError> {
+    // The kernel may close a killed adapter's mapping of this file only after its successor has begun to watch it. SQLite makes
+    // it again from the log.
+    std::fs::remove_file(path.with_extension("db-shm")).ok();
     let mut connection = Connection::open(path).map_err(damaged(path))?;
     // Closing would otherwise write a log that has been refused into a file that may be good.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(damaged(path))?;
