@@ -30,7 +30,9 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         strays: Vec::new(),
         disputed: Vec::new(),
         lost: Vec::new(),
-        eras_remembered: Vec::new(),
+        memories: Vec::new(),
+        checkpoint: None,
+        carried_out: None,
         accounts: vec![1],
         past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
         receipted: Vec::new(),
@@ -609,10 +611,9 @@ fn known_bug_no_draft_covers_the_follow_up_of_a_loss_that_has_kept_a_members_key
     assert!(is_covered, "validators refuse the draft");
 }
 
-/// A known issue. Validators build on a sealed loss only for a decision that accepts one too.
+/// Validators build on a sealed loss only for a decision that accepts one too.
 #[test]
-#[should_panic(expected = "the draft passes")]
-fn known_bug_a_draft_without_loss_passes_on_a_half_sealed_loss() {
+fn a_draft_without_loss_is_refused_on_a_half_sealed_loss() {
     let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
     let (first, mut next) = (findings.draft(true, 0), findings.epochs.current().config.clone());
     next.follow_by(&next.clone(), &Digest::ZERO, first.proposal().recovery());
