@@ -46,7 +46,9 @@ pub enum StartError {
     File(#[from] FileError),
     #[error(transparent)]
     Key(switchyard_client::Error),
-    #[error("cannot find the time zone {0}. Install the package tzdata, or set TZ to a zone that this machine has")]
+    #[error(
+        "cannot find the time zone {0}. Install the package tzdata, or set TZ to a zone that this machine has"
+    )]
     TimeZone(String),
     #[error("cannot listen at {address}: {cause}")]
     Listen { address: SocketAddr, cause: std::io::Error },

@@ -69,8 +69,10 @@ impl Custody {
 }
 
 fn replaced(path: &Path) -> rusqlite::Error {
-    let advice =
-        format!("another program has opened {} for writing or has removed it while the adapter ran, so restart the adapter", path.display());
+    let advice = format!(
+        "another program has opened {} for writing or has removed it while the adapter ran, so restart the adapter",
+        path.display()
+    );
     rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_READONLY_DBMOVED), Some(advice))
 }
 

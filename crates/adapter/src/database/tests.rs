@@ -128,6 +128,8 @@ fn a_copy_over_the_files_during_a_commit_is_noticed() {
     });
     let read = database.readers().query("SELECT n FROM a", [], |_| Ok(())).map(drop);
     for result in [written, read] {
-        assert!(result.expect_err("the copy has gone unnoticed").to_string().contains("while the adapter ran"));
+        assert!(
+            result.expect_err("the copy has gone unnoticed").to_string().contains("while the adapter ran")
+        );
     }
 }

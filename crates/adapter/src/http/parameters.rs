@@ -8,8 +8,8 @@ use axum::body::HttpBody;
 use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::Method;
 use tokio::time::timeout;
-use utoipa::openapi::{OpenApi, RefOr};
 use utoipa::openapi::path::ParameterIn;
+use utoipa::openapi::{OpenApi, RefOr};
 
 use super::body::ARRIVAL_MAX;
 use crate::problem::{Kind, Result, require};
@@ -41,13 +41,16 @@ impl Parameters {
 
     fn check_query(&self, request: &Request) -> Result<()> {
         let path = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
-        let taken = self.0.get(request.method()).and_then(|paths| paths.get(path)).map_or(&[][..], Vec::as_slice);
+        let taken =
+            self.0.get(request.method()).and_then(|paths| paths.get(path)).map_or(&[][..], Vec::as_slice);
         let Query(given) = Query::<Vec<(String, String)>>::try_from_uri(request.uri())
             .map_err(|error| Kind::Malformed.because(error.body_text()))?;
         let Some((unknown, _)) = given.iter().find(|(name, _)| !taken.contains(name)) else { return Ok(()) };
-        let taken = if taken.is_empty() { "none".into() } else { format!("only `{}`", taken.join("` and `")) };
-        Err(Kind::Malformed
-            .because(format!("the query has the unknown parameter `{unknown:.64}`. This route takes {taken}")))
+        let taken =
+            if taken.is_empty() { "none".into() } else { format!("only `{}`", taken.join("` and `")) };
+        Err(Kind::Malformed.because(format!(
+            "the query has the unknown parameter `{unknown:.64}`. This route takes {taken}"
+        )))
     }
 }
 

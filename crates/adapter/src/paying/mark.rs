@@ -86,7 +86,8 @@ mod tests {
     #[test]
     fn the_count_keeps_a_milliseconds_ids_apart_and_says_nothing_of_earlier_ones() {
         let mut count = Count::default();
-        let mut in_millisecond = |its: u64| [0, 1, 999].map(|micros| count.next(Timestamp(its * 1_000 + micros)));
+        let mut in_millisecond =
+            |its: u64| [0, 1, 999].map(|micros| count.next(Timestamp(its * 1_000 + micros)));
         let all = Vec::from_iter((1..100).map(&mut in_millisecond));
         assert!(all.iter().all(|[first, _, last]| last.wrapping_sub(*first) == 2));
         let steps = all.windows(2).map(|pair| pair[1][0].wrapping_sub(pair[0][2]) % (1 << 24));

@@ -170,7 +170,8 @@ fn no_route_ignores_a_parameter() {
         let path = Vec::from_iter(path.split('/').map(|part| if part.starts_with('{') { "0" } else { part }));
         for (method, route) in methods.as_object().unwrap() {
             let refuses = |query: &str, body: &str, fault: &str| {
-                let reply = adapter.call(&method.to_uppercase(), &(path.join("/") + query), body.as_bytes()).unwrap();
+                let reply =
+                    adapter.call(&method.to_uppercase(), &(path.join("/") + query), body.as_bytes()).unwrap();
                 assert!(reply.status == 400 && reply.body.contains(fault), "{method} {path:?}: {reply:?}");
             };
             refuses("?colour=red", "", "unknown parameter `colour`");
