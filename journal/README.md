@@ -31,6 +31,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A short genesis](decisions/a-short-genesis.md)
 - [A stream for the Python client](decisions/a-stream-for-python.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [A thousand validators](decisions/a-thousand-validators.md)
+- [An adapter checks its database at every start, and watches its files](decisions/an-adapter-checks-its-database-at-every-start.md)
 - [An intake on three threads](decisions/an-intake-on-three-threads.md)
 - [Catching a censor without letting a liar depose an honest leader](decisions/catching-censors.md). *Superseded in part by [One deadline for a leader](decisions/one-deadline.md).*
 - [Changes without a restart](decisions/changes-without-a-restart.md)
