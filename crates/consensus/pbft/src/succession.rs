@@ -70,7 +70,7 @@ impl Replica {
         let unannounced = std::mem::take(&mut self.succession.unannounced).into_iter().rev();
         self.offers = unannounced.filter(|its| its.proposer == heir).map(|its| (its.sequence, its)).collect();
         self.chair.inherit(seating.handover.unwrap_or(seating.panel));
-        self.schedule.pass_tenure(heir);
+        self.schedule.pass_tenure(heir, now + TERM_MIN);
         self.succession.was_hasty |= before.is_some_and(|(_, since)| now - since < TERM_MIN / 4);
     }
 

@@ -157,6 +157,9 @@ struct Tenure {
     /// Since when the surveys have found it misplaced, and when it should go.
     misplaced: Option<(Time, Time)>,
     slow_since: Option<Time>,
+    /// An heir cannot make way before its least term is over, so it is not deposed before this time. Only one heir gets
+    /// that until a leader has been found well placed again, or liars could take turns.
+    spared_until: Option<Time>,
 }
 
 impl Schedule {
@@ -227,7 +230,8 @@ impl Schedule {
         let is_finished = self.survey(now, host);
         let Some(leader) = leader else { return false };
         let known = self.tenure.take().filter(|tenure| tenure.leader == leader);
-        let mut tenure = known.unwrap_or(Tenure { leader, since: now, misplaced: None, slow_since: None });
+        let new = Tenure { leader, since: now, misplaced: None, slow_since: None, spared_until: None };
+        let mut tenure = known.unwrap_or(new);
         if is_finished {
             let is_excused = now - tenure.since < SEATING_GRACE
                 || self.reputation.wide.may_hold(now, SEATING_GRACE)
@@ -246,8 +250,10 @@ impl Schedule {
         tenure.slow_since = self.is_too_slow(now, leader, host).then(|| tenure.slow_since.unwrap_or(now));
         let is_over = tenure.misplaced.is_some_and(|(_, end)| now >= end)
             || tenure.slow_since.is_some_and(|since| now - since >= NOTICE);
+        let is_spared = tenure.spared_until.is_some_and(|end| now < end);
+        tenure.spared_until.take_if(|_| !is_spared && tenure.misplaced.is_none() && tenure.slow_since.is_none());
         self.tenure = Some(tenure);
-        is_over && self.reputation.do_places_count(now)
+        is_over && !is_spared && self.reputation.do_places_count(now)
     }
 
     fn is_too_slow(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> bool {
@@ -265,12 +271,14 @@ impl Schedule {
         is_ending && self.reputation.do_places_count(now) || self.is_too_slow(now, me, host)
     }
 
-    /// The leader has named an `heir`, who gets the time for a new survey. It gets no fresh grace, or liars could take turns.
-    pub fn pass_tenure(&mut self, heir: ValidatorId) {
+    /// The leader has named an `heir`, who gets the time for a new survey, and can name its own once its `term` has ended.
+    /// It gets no fresh grace, or liars could take turns.
+    pub fn pass_tenure(&mut self, heir: ValidatorId, term: Time) {
         let respite = self.map_interval() * 2;
         if let Some(tenure) = &mut self.tenure {
             let misplaced = tenure.misplaced.map(|(from, end)| (from, end + respite));
-            *tenure = Tenure { leader: heir, since: tenure.since, misplaced, slow_since: None };
+            let spared_until = tenure.spared_until.or(Some(term + respite));
+            *tenure = Tenure { leader: heir, since: tenure.since, misplaced, slow_since: None, spared_until };
         }
     }
 
