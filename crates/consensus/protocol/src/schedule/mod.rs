@@ -251,7 +251,9 @@ impl Schedule {
         let is_over = tenure.misplaced.is_some_and(|(_, end)| now >= end)
             || tenure.slow_since.is_some_and(|since| now - since >= NOTICE);
         let is_spared = tenure.spared_until.is_some_and(|end| now < end);
-        tenure.spared_until.take_if(|_| !is_spared && tenure.misplaced.is_none() && tenure.slow_since.is_none());
+        tenure
+            .spared_until
+            .take_if(|_| !is_spared && tenure.misplaced.is_none() && tenure.slow_since.is_none());
         self.tenure = Some(tenure);
         is_over && !is_spared && self.reputation.do_places_count(now)
     }
