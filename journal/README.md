@@ -488,6 +488,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An enquiry kept a hold's rejection through two losses](bugs/an-enquiry-kept-a-rejection-through-two-losses.md)
 - [An entry with a far snapshot ended all snapshots](bugs/a-far-snapshot-passed-the-audit.md)
 - [An expired spare certificate made a validator unready](bugs/a-spare-certificate-made-a-validator-unready.md)
+- [An heir that was deposed before it could make way](bugs/an-heir-deposed-before-it-could-make-way.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An idle adapter with a fast clock says that it is ready](bugs/an-idle-adapter-with-a-fast-clock-says-that-it-is-ready.md)
 - [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)
