@@ -144,6 +144,17 @@ impl MembershipMotion {
                 "the members cannot change while a switch to a Byzantine protocol is pending",
             ));
         }
+        // A majority of an earlier set of members could go on beside the present one, and liars could join it after the pilot.
+        let changes_seats = self.application().is_some() || present.epoch.committee().has(self.member);
+        if changes_seats
+            && present.epoch.model == FaultModel::Crash
+            && present.epoch.version >= FormatVersion::V5
+        {
+            return Some((
+                Outcome::UnsuitableProtocol,
+                "the members cannot change under `raft`. Switch to a Byzantine protocol first, or hand a seat over by replacing its operator key",
+            ));
+        }
         match &self.change {
             MembershipChange::Admit(application) => present.bar_to_admitting(self.member, application),
             MembershipChange::Retire { successor } => {

@@ -99,7 +99,12 @@ fn under_load(net: &mut Net, changes: impl FnOnce(&mut Net)) {
 
 /// Under each of two protocols, a newcomer takes the place and the accounts of a founder.
 fn replace_two_founders(founders: u16, first: &str, second: &str) -> Net {
-    let mut net = Net::write(&Spec::local(founders.into(), 100, first, FaultModel::Byzantine).unwrap());
+    // No later version lets the members change under `raft`.
+    let version = if second == "raft" { FormatVersion::V4 } else { FormatVersion::NEWEST };
+    let mut net = Net::write(&Spec {
+        version,
+        ..Spec::local(founders.into(), 100, first, FaultModel::Byzantine).unwrap()
+    });
     net.start_all();
     under_load(&mut net, |net| {
         for leaver in 0..2 {

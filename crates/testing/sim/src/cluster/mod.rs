@@ -107,6 +107,11 @@ impl Setup {
         }
     }
 
+    /// For a run whose members change. Under `raft`, version 4 is the last that lets them.
+    pub fn changing(self) -> Self {
+        if self.protocol == "raft" { Self { version: FormatVersion::V4, ..self } } else { self }
+    }
+
     pub fn founders(&self) -> Committee {
         Committee::new(self.validators - self.newcomers)
     }

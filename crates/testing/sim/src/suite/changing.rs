@@ -15,7 +15,10 @@ impl Plan {
     pub fn changing(seed: u64, validators: Option<usize>) -> Self {
         let (mut plan, mut dice) =
             (Self::new(seed, validators), Dice::new(seed ^ u64::from_le_bytes(*b"new seat")));
-        plan.setup.version = FormatVersion::NEWEST;
+        let meets_raft =
+            plan.setup.protocol == "raft" || plan.switch.is_some_and(|(second, _)| second == "raft");
+        // No later version lets the members change under `raft`.
+        plan.setup.version = if meets_raft { FormatVersion::V4 } else { FormatVersion::NEWEST };
         plan.switch.take_if(|(second, _)| *second == plan.setup.protocol);
         let (mut members, mut due) = (plan.setup.founders(), Duration::ZERO);
         let (count, fewest, admitted_percent) =

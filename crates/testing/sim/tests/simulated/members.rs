@@ -9,7 +9,10 @@ use crate::fixture::*;
 
 fn with_newcomers(founders: usize, newcomers: usize, scenario: impl Fn(&mut Cluster)) {
     for protocol in switchyard_modules::all() {
-        run(Setup { newcomers, seed: seed(), ..Setup::new(protocol.name, founders + newcomers) }, &scenario);
+        run(
+            Setup { newcomers, seed: seed(), ..Setup::new(protocol.name, founders + newcomers).changing() },
+            &scenario,
+        );
     }
 }
 
@@ -96,7 +99,7 @@ fn a_pilot_does_not_end_while_liars_could_go_on_with_an_earlier_set_of_its_membe
     for (newcomers, cut_off, changes) in
         [(0, &[3, 4][..], &[Retire(4)][..]), (2, &[4], &[Admit(5), Admit(6)])]
     {
-        run(Setup { newcomers, ..Setup::new("raft", 5 + newcomers) }, |cluster| {
+        run(Setup { newcomers, ..Setup::new("raft", 5 + newcomers).changing() }, |cluster| {
             let cut = cluster.isolate(cut_off);
             changes.iter().for_each(|&change| make(cluster, change));
             cluster.expect_voting(&cluster.others(cut_off), SOON);
@@ -113,11 +116,11 @@ fn a_pilot_does_not_end_while_liars_could_go_on_with_an_earlier_set_of_its_membe
     }
 }
 
-/// The two leavers have heard of no change. With one liar's old disk they are a majority of the five founders.
+/// Version 4 allows this. The two leavers have heard of no change. With one liar's old disk they are a majority of the five founders.
 #[test]
 #[should_panic(expected = "two blocks are final at height")]
-fn known_bug_cut_off_leavers_of_a_pilot_continue_its_chain_with_a_later_liar() {
-    run(Setup { newcomers: 1, ..Setup::new("raft", 6) }, |cluster| {
+fn known_bug_before_version_5_cut_off_leavers_of_a_pilot_continue_its_chain_with_a_later_liar() {
+    run(Setup { newcomers: 1, ..Setup::new("raft", 6).changing() }, |cluster| {
         // Only a certificate that is really made counts as a fork.
         cluster.witness.presumes_liars = false;
         let cut = cluster.impose(Rule::between(&[3, 4], &[0, 1, 2, 5], Effect::Disconnect));
@@ -143,11 +146,68 @@ fn known_bug_cut_off_leavers_of_a_pilot_continue_its_chain_with_a_later_liar() {
     });
 }
 
+#[test]
+fn cut_off_members_of_a_pilot_cannot_be_retired_so_it_does_not_end_without_them() {
+    run(Setup { newcomers: 1, ..Setup::new("raft", 6) }, |cluster| {
+        let (founders, cut) = (cluster.members(), cluster.isolate(&[3, 4]));
+        for change in [Retire(4), Retire(3), Admit(5)] {
+            let order = cluster.change_order(change);
+            cluster.submit(0, &order);
+            cluster.insist(&order);
+            cluster.expect("it is refused", SOON, |cluster| cluster.is_final(&order));
+        }
+        let order = cluster.switch_order("pbft", 4);
+        cluster.insist(&order);
+        cluster.run_for(SOON);
+        assert_eq!((cluster.members(), &cluster.epoch().config.protocol[..]), (founders.clone(), "raft"));
+        cluster.lift(cut);
+        cluster.expect("the pilot ends", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+        all_settle(cluster, &founders);
+    });
+}
+
+/// No design can prevent this, so a replaced machine must stay off. Members 3 and 4 are cut off, and member 4 gets a new key and
+/// a new machine. Its old machine has heard of nothing, and is a majority with member 3 and one liar's old disk.
+#[test]
+#[should_panic(expected = "two proposals are final")]
+fn limit_a_replaced_machine_that_runs_on_continues_a_pilot_with_a_later_liar() {
+    run(Setup::new("raft", 5), |cluster| {
+        cluster.witness.presumes_liars = false;
+        let cut = cluster.isolate(&[3]);
+        let (old_key, payment) = (cluster.machines[4].key.clone(), cluster.payment(1));
+        let (liars_disk, old_machine) = (cluster.back_up(0), cluster.back_up(4));
+        cluster.kill(4);
+        let key = SecretKey::from_seed(&[4; 32]);
+        let order = cluster.order(4, MemberOrder::rekey_validator(&cluster.genesis.id(), id(4), &key));
+        cluster.submit(0, &order);
+        cluster.expect("the key is listed", SOON, |cluster| cluster.epoch().keys[4] == key.public_key());
+        cluster.machines[4].key = key;
+        cluster.restart(4);
+        cluster.expect_voting(&[0, 1, 2, 4], SOON);
+        switch(cluster, "pbft", &[0, 1, 2, 4]);
+
+        // The old machine takes the new one's place in the simulation.
+        cluster.impose(Rule::between(&[0, 3, 4], &[1, 2], Effect::Disconnect));
+        cluster.corrupt(0, liars::truthful());
+        cluster.restore_all(0, &liars_disk);
+        cluster.restore_all(4, &old_machine);
+        cluster.machines[4].key = old_key;
+        cluster.lift(cut);
+        for machine in [0, 4] {
+            cluster.machines[machine].vouched = true;
+            cluster.restart(machine);
+        }
+        cluster.run_for(SOON);
+        cluster.submit(3, &payment);
+        cluster.run_for(SOON);
+    });
+}
+
 /// A known issue. Six of seven are an exit quorum, but the seventh may still believe a majority of the five founders.
 #[test]
 #[should_panic(expected = "one validator that is down blocks the switch")]
 fn known_bug_a_pilot_does_not_end_without_a_member_that_has_missed_its_changes() {
-    run(Setup { newcomers: 2, ..Setup::new("raft", 7) }, |cluster| {
+    run(Setup { newcomers: 2, ..Setup::new("raft", 7).changing() }, |cluster| {
         cluster.kill(4);
         [Admit(5), Admit(6)].into_iter().for_each(|change| make(cluster, change));
         let rest = cluster.others(&[4]);
@@ -162,7 +222,7 @@ fn known_bug_a_pilot_does_not_end_without_a_member_that_has_missed_its_changes()
 
 #[test]
 fn a_pilot_ends_without_a_member_that_saw_its_changes_before_it_went_down() {
-    run(Setup { newcomers: 2, ..Setup::new("raft", 7) }, |cluster| {
+    run(Setup { newcomers: 2, ..Setup::new("raft", 7).changing() }, |cluster| {
         [Admit(5), Admit(6)].into_iter().for_each(|change| make(cluster, change));
         cluster.expect_voting(&cluster.members(), SOON);
         cluster.run_for(seconds(1));
@@ -175,7 +235,7 @@ fn a_pilot_ends_without_a_member_that_saw_its_changes_before_it_went_down() {
 
 #[test]
 fn an_ordered_end_of_a_pilot_outlasts_restarts_that_forget_how_far_a_dead_member_had_come() {
-    run(Setup { newcomers: 2, ..Setup::new("raft", 7) }, |cluster| {
+    run(Setup { newcomers: 2, ..Setup::new("raft", 7).changing() }, |cluster| {
         cluster.kill(4);
         [Admit(5), Admit(6)].into_iter().for_each(|change| make(cluster, change));
         cluster.restart(4);
@@ -221,24 +281,27 @@ fn a_founder_that_knows_none_of_the_members_catches_up_by_blocks_or_by_snapshot(
         switchyard_modules::all().iter().flat_map(|protocol| cases.map(|case| (protocol.name, case)))
     {
         let retain = prunes.then(|| millis(0));
-        run(Setup { newcomers: 4, retain, segment_bytes: 4 << 10, ..Setup::new(protocol, 8) }, |cluster| {
-            cluster.kill(0);
-            cluster.set_load(Some(millis(60)));
-            for change in [Admit(4), Retire(1), Admit(5), Retire(2), Admit(6), Admit(7), Retire(3)] {
-                make(cluster, change);
-                cluster.expect_voting(&cluster.members()[1..], SOON * 4);
-            }
-            cluster.run_for(seconds(3));
-            if is_wiped {
-                cluster.wipe_data(0);
-                cluster.wipe_mark(0);
-            }
-            cluster.restart(0);
-            cluster.expect_voting(&[0], SOON * 4);
-            assert_eq!(cluster.machines[0].downloads > 0, prunes);
-            cluster.set_load(None);
-            expect_exact_quorum(cluster, &[0]);
-        });
+        run(
+            Setup { newcomers: 4, retain, segment_bytes: 4 << 10, ..Setup::new(protocol, 8).changing() },
+            |cluster| {
+                cluster.kill(0);
+                cluster.set_load(Some(millis(60)));
+                for change in [Admit(4), Retire(1), Admit(5), Retire(2), Admit(6), Admit(7), Retire(3)] {
+                    make(cluster, change);
+                    cluster.expect_voting(&cluster.members()[1..], SOON * 4);
+                }
+                cluster.run_for(seconds(3));
+                if is_wiped {
+                    cluster.wipe_data(0);
+                    cluster.wipe_mark(0);
+                }
+                cluster.restart(0);
+                cluster.expect_voting(&[0], SOON * 4);
+                assert_eq!(cluster.machines[0].downloads > 0, prunes);
+                cluster.set_load(None);
+                expect_exact_quorum(cluster, &[0]);
+            },
+        );
     }
 }
 
@@ -316,7 +379,7 @@ fn a_decision_keeps_a_change_whose_only_certificate_is_lost() {
 /// While a member is admitted, and then the leader retires.
 fn expect_no_wait_of_a_second(protocol: &'static str, members: usize, rate: u64) {
     let hardware = Setup::on(Hardware::new(8.0, 1_000.0), protocol, members + 1);
-    let setup = Setup { newcomers: 1, seed: seed(), map: Some(Map::new(wan5())), ..hardware };
+    let setup = Setup { newcomers: 1, seed: seed(), map: Some(Map::new(wan5())), ..hardware.changing() };
     let mut cluster = Cluster::start(setup, None);
     cluster.wipe_mark(members);
     cluster.restart(members);
