@@ -223,6 +223,8 @@ refusal=$(client birch recover submit decision-by-damson.json --json | jq -r .er
 expect "the decision of one" "$refusal" not_approved
 client birch recover submit decision-by-{alder,cedar,damson}.json
 await "$all_vote"
+expect "the suspended members" "$(client alder status --json | jq -c .suspended)" "[0,1,2,3]"
+for member in alder birch cedar damson; do client "$member" member resume --key operator.key; done
 client alder transfer --from 0 --to "$customer" --amount 2 --key treasury.key --name first --receipt first.json
 
 step "The statement reconciles to the cent, receipts check offline, and the audit passes"

@@ -123,6 +123,8 @@ lose_a_payment() {
   for member in 0 1 2; do "$old" recover approve decision.json --member $member "$@" >/dev/null </dev/null; done
   "$old" recover submit decision.json >/dev/null
   await_voters
+  # Only releases from 0.9.0 on suspend the members.
+  for member in $("$old" status --json | jq '.suspended[]?'); do "$old" member resume --member "$member" >/dev/null; done
 }
 
 if [ -n "${HISTORY:-}" ]; then

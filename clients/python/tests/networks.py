@@ -115,7 +115,17 @@ class Cluster:
         self.run(f"{kind} propose {kind}.json {' '.join(options)}")
         for member in range(3):
             self.run(f"{kind} approve {kind}.json --member {member}" + " --accept-risk" * (kind == "recover"))
-        return self.run(f"{kind} submit {kind}.json")
+        submitted = self.run(f"{kind} submit {kind}.json")
+        if kind == "recover":
+            self.resume_members()
+        return submitted
+
+    def resume_members(self) -> None:
+        for member in self.run("member list")["members"]:
+            if member["suspended"]:
+                founder = json.loads((self.folder / "genesis.json").read_text())["members"][member["member"]]
+                key = " --key next.key" * (member["operator_key"] != founder["operator_key"])
+                self.run(f"member resume --member {member['member']}{key}")
 
     def data(self, validator: int) -> Path:
         return self.folder / f"validator-{validator}/data"

@@ -91,6 +91,7 @@ impl From<Error> for Problem {
         let kind = match &error {
             Error::Invalid(_) => Kind::Malformed,
             Error::Refused { cause: Cause::NotFound, .. } => Kind::NotFound,
+            Error::Refused { cause: Cause::Paused, .. } => Kind::Paused,
             Error::Device { .. } => Kind::Device,
             Error::Pruned { .. } => Kind::TooOld,
             Error::Unknown { .. } | Error::UnknownHold { .. } => Kind::Unknown,

@@ -83,6 +83,7 @@ mod status;
 mod stopwatch;
 mod stream;
 mod submit;
+mod suspension;
 mod switch;
 mod tls;
 mod trail;

@@ -147,10 +147,13 @@ impl TlsFiles {
         .map(|[first, second]| Ok([first?, second?]))
     }
 
-    pub fn parse(&self, roster: &Roster) -> Result<Tls, NodeError> {
-        let posted =
-            roster.contacts.values().filter_map(|contact| contact.client_certificates.as_ref()).flatten();
+    pub fn parse(&self, roster: &Roster, suspended: ValidatorSet) -> Result<Tls, NodeError> {
+        let posted = |is_suspended| {
+            let records =
+                roster.contacts.iter().filter(move |(its, _)| suspended.contains(**its) == is_suspended);
+            records.flat_map(|(_, its)| its.client_certificates.iter().flatten()).map(|its| its.0)
+        };
         let [[certificate, key], [writers, readers]] = &self.0;
-        Ok(Tls::admitting([certificate, key, writers, readers], posted.map(|fingerprint| fingerprint.0))?)
+        Ok(Tls::admitting([certificate, key, writers, readers], posted(false), posted(true))?)
     }
 }

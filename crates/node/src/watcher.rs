@@ -12,7 +12,7 @@ use sd_notify::NotifyState;
 use switchyard_engine::budget::Budget;
 use switchyard_gateway::Tls;
 use switchyard_replica::{AnyLedger, History, Reader};
-use switchyard_types::{Genesis, NetworkId, Roster, ValidatorId};
+use switchyard_types::{Genesis, NetworkId, Roster, ValidatorId, ValidatorSet};
 use tokio::sync::watch;
 
 use crate::descriptors::Connections;
@@ -39,6 +39,7 @@ pub(crate) struct Live {
 struct Sources {
     tls: Option<TlsFiles>,
     roster: Arc<Roster>,
+    suspended: ValidatorSet,
     ledger: Weak<RwLock<AnyLedger>>,
     chain: Option<(NetworkId, History)>,
     withdrawals: Withdrawals,
@@ -58,7 +59,8 @@ impl Live {
             withdrawals: Withdrawals::open(&config.mark_folder)?,
             ..Sources::default()
         };
-        let tls = sources.tls.as_ref().map(|files| files.parse(&sources.roster)).transpose()?;
+        let tls =
+            sources.tls.as_ref().map(|files| files.parse(&sources.roster, sources.suspended)).transpose()?;
         let [peers, listed_peers] = [(); 2].map(|()| watch::Sender::new(config.peers.clone()));
         Ok(Self {
             peers,
@@ -87,11 +89,12 @@ impl Live {
     /// A ledger that is hung must not stop the watcher, which reports that.
     fn take_roster(&self) {
         let sources = &mut *self.sources.lock();
-        let roster = sources
-            .ledger
-            .upgrade()
-            .and_then(|ledger| Some(ledger.try_read_for(INTERVAL / 5)?.live().ok()?.roster()));
-        let roster = roster.zip(sources.chain.as_ref()).map(|(roster, (network, history))| {
+        let read = |ledger: Arc<RwLock<AnyLedger>>| {
+            let ledger = ledger.try_read_for(INTERVAL / 5)?;
+            ledger.live().ok().map(|its| (its.roster(), its.certified().suspended()))
+        };
+        let Some((roster, suspended)) = sources.ledger.upgrade().and_then(read) else { return };
+        let roster = sources.chain.as_ref().map(|(network, history)| {
             let reach = Reach {
                 network: *network,
                 handoffs: history.handoffs(),
@@ -100,15 +103,18 @@ impl Live {
             };
             sources.withdrawals.heed(roster, reach, |blocks| posts_in(history, blocks))
         });
-        let Some(roster) = roster.filter(|roster| *roster != sources.roster) else { return };
+        let Some(roster) = roster.filter(|its| (its, suspended) != (&sources.roster, sources.suspended))
+        else {
+            return;
+        };
         tracing::info!(records = roster.contacts.len(), "took the members' records from the chain");
         self.send_peers(&roster);
         if let Some((live, Ok(tls))) =
-            self.tls.as_ref().zip(sources.tls.as_ref().map(|files| files.parse(&roster)))
+            self.tls.as_ref().zip(sources.tls.as_ref().map(|files| files.parse(&roster, suspended)))
         {
             live.send_replace(tls);
         }
-        sources.roster = roster;
+        (sources.roster, sources.suspended) = (roster, suspended);
     }
 
     /// A validator dials from its own listed address, so it can post the next one before it moves.
@@ -199,7 +205,9 @@ impl Live {
         let sources = &mut *self.sources.lock();
         if let Some((live, mut files)) = self.tls.as_ref().zip(sources.tls.clone()) {
             files.0[place] = pair;
-            live.send_replace(files.parse(&sources.roster).map_err(|error| error.to_string())?);
+            live.send_replace(
+                files.parse(&sources.roster, sources.suspended).map_err(|error| error.to_string())?,
+            );
             sources.tls = Some(files);
         }
         Ok(())

@@ -14,6 +14,8 @@ pub enum Role {
     /// It may make no call that can change anything.
     Reader,
     Writer,
+    /// Only the record of a suspended member admits it. It may give orders, and see no accounts.
+    Restricted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub struct Admission {
 pub struct Clients {
     pub writers: TrustList,
     pub readers: TrustList,
+    /// The certificates that suspended members have posted.
+    pub restricted: TrustList,
 }
 
 impl Clients {
@@ -47,6 +51,14 @@ impl Clients {
             true => (Role::Reader, &self.readers),
             false => (Role::Writer, &self.writers),
         };
-        Ok(Admission { role, validity: list.check(&claim)? })
+        let (role, validity) = match list.check(&claim) {
+            Err(CertificateError::UnknownIssuer)
+                if role == Role::Writer && self.restricted.has_posted(own) =>
+            {
+                (Role::Restricted, self.restricted.check(&claim)?)
+            }
+            validity => (role, validity?),
+        };
+        Ok(Admission { role, validity })
     }
 }

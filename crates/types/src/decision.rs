@@ -128,7 +128,10 @@ impl BorshDeserialize for Undone {
         let (validator_keys, operator_keys, protocol, switch, version) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (member_sets, newcomers) = BorshDeserialize::deserialize_reader(reader)?;
-        let salvage = read_if(version >= Some(FormatVersion::V4), reader)?.unwrap_or_default();
+        let salvage: Salvage = read_if(version >= Some(FormatVersion::V4), reader)?.unwrap_or_default();
+        if !salvage.suits(version) {
+            return Err(io::Error::other("the loss keeps an order that its version cannot keep"));
+        }
         Ok(Self {
             next_account,
             next_member,

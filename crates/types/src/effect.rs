@@ -97,6 +97,12 @@ impl LineRef<'_> {
         matches!(self.detail.operation, Pay | Hold { .. } | Accept { .. } | Join(_))
     }
 
+    /// The accounts whose suspension stops it: its actor, and all whose holds or deals it would settle.
+    pub fn needs_resumed(self) -> impl Iterator<Item = AccountId> {
+        let settles = matches!(self.detail.operation, Operation::Accept { .. } | Operation::Join(_));
+        self.accounts().filter(move |account| settles || *account == self.actor())
+    }
+
     pub fn changes_supply(&self) -> bool {
         matches!(self.detail.operation, Operation::Issue | Operation::Redeem)
     }

@@ -8,6 +8,7 @@ use crate::*;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum OrderSubject {
     Seat(ValidatorId),
+    Issuer(CurrencyId),
     /// With the parts of the record that the order gives.
     Record(ValidatorId, [bool; 4]),
     Freeze(AccountId),
@@ -67,6 +68,16 @@ impl OrderProof {
     pub fn order(&self) -> Option<(ValidatorId, &MemberOrder)> {
         match &self.inclusion.entry.submission.content.action {
             Action::Member { member, order } => self.subject().map(|_| (*member, order)),
+            _ => None,
+        }
+    }
+
+    /// What a loss keeps of it, if it is a motion that has named an issuer.
+    pub fn dismissal(&self) -> Option<StandingOrder> {
+        match (self.subject()?, &self.inclusion.entry.outcomes[..]) {
+            (OrderSubject::Issuer(currency), &[Outcome::Opened(successor)]) => {
+                Some(StandingOrder::Dismiss { currency, successor })
+            }
             _ => None,
         }
     }
@@ -132,12 +143,14 @@ impl OrderProof {
 }
 
 fn subject_of(entry: &Entry) -> Option<OrderSubject> {
-    let (Action::Member { member, order }, [Outcome::Settled]) =
+    let (Action::Member { member, order }, [Outcome::Settled | Outcome::Opened(_)]) =
         (&entry.submission.content.action, &entry.outcomes[..])
     else {
         return None;
     };
     match order {
+        _ if *order == MemberOrder::RESUME => None,
+        MemberOrder::SetCurrency(its) => Some(OrderSubject::Issuer(its.motion.currency)),
         MemberOrder::FreezeAccount { account, .. } => Some(OrderSubject::Freeze(*account)),
         MemberOrder::RekeyAccount { account, .. } => Some(OrderSubject::Key(*account)),
         MemberOrder::ChangeMembers(its) if its.motion.application().is_none() => {

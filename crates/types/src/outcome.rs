@@ -31,7 +31,7 @@ pub enum Outcome {
     /// The motion or the order no longer applies, as when another motion has been carried since, or a fence is already
     /// that high. A join gets it if its deal is from before an accepted loss.
     Lapsed,
-    /// The protocol is unknown or is running, or has another fault model.
+    /// The protocol is unknown or is running, or has another fault model. Or the members are to change under `raft`.
     UnsuitableProtocol,
     /// The switch's height is not far enough ahead.
     HeightPassed,
@@ -78,7 +78,7 @@ pub enum Outcome {
     NotIssuer,
     /// The currency's supply would not fit 64 bits.
     SupplyFull,
-    /// A loss has been accepted, and the issuer has not resumed the currency.
+    /// A loss has been accepted, and the issuer has not resumed the currency, or an account's member has not resumed.
     Paused,
 }
 

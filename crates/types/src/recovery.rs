@@ -77,7 +77,10 @@ impl Loss {
         match memo {
             [] => Some(loss),
             _ if loss.version < Some(FormatVersion::V4) => None,
-            rest => Some(Self { salvage: borsh::from_slice(rest).ok()?, ..loss }),
+            rest => Some(Self {
+                salvage: borsh::from_slice(rest).ok().filter(|its: &Salvage| its.suits(loss.version))?,
+                ..loss
+            }),
         }
     }
 }

@@ -17,8 +17,26 @@ const LEAVERS: u16 = 6;
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum StandingOrder {
     Post(Contact),
-    Freeze { account: AccountId },
-    Rekey { account: AccountId, key: PublicKey },
+    Freeze {
+        account: AccountId,
+    },
+    Rekey {
+        account: AccountId,
+        key: PublicKey,
+    },
+    /// A motion has made the account `successor` the issuer. That account is lost, so the loss only takes the currency from the
+    /// issuer before it. This takes version 5.
+    Dismiss {
+        currency: CurrencyId,
+        successor: AccountId,
+    },
+}
+
+impl StandingOrder {
+    /// The first version in which a loss keeps it.
+    pub fn version(&self) -> FormatVersion {
+        if let Self::Dismiss { .. } = self { FormatVersion::V5 } else { FormatVersion::V4 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -46,6 +64,11 @@ pub struct Salvage {
 impl Salvage {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Whether a loss that names this `version` can hold it.
+    pub(crate) fn suits(&self, version: Option<FormatVersion>) -> bool {
+        self.orders.iter().all(|(_, order)| Some(order.version()) <= version)
     }
 
     pub fn keys(&self, role: Role) -> &[(ValidatorId, PublicKey)] {

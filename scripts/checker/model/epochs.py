@@ -118,6 +118,8 @@ class Epochs(Orders):
         if new.version >= 4:
             self.last_loss = self.height
             self.keep(self.salvage(h), new)
+        if max(self.config.version, new.loss.version or 0) >= 5:
+            self.suspended, self.awaits_quorum = set(range(len(new.validators))), True
         self.put("count", max(self.state["count"], new.loss.next_account))
         for key in [key for key in self.state if type(key) is tuple and key[0] == "currency"]:
             self.change(key, paused=True)
@@ -140,7 +142,11 @@ class Epochs(Orders):
         for member, order in salvage.get("orders", ()):
             [(kind, o)] = order.items()
             self.mix["kept " + kind] += 1
-            if kind != "post" and (x := self.state.get(o["account"])) and self.carer(x.member) == member:
+            if kind == "dismiss":
+                x = self.state.get(key := ("currency", o["currency"]))
+                if x and x.issuer is not None and x.issuer < o["successor"]:
+                    self.change(key, issuer=None)
+            elif kind != "post" and (x := self.state.get(o["account"])) and self.carer(x.member) == member:
                 self.change(
                     o["account"],
                     **({"frozen": True} if kind == "freeze" else {"key": bytes.fromhex(o["key"])}),

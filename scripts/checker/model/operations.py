@@ -19,8 +19,8 @@ class Operations(State):
         if self.account(line.frm).currency != self.account(line.to).currency:
             return "wrong_currency"
         if line.op == "issue":
-            return None
-        if self.currency(line.frm).paused:
+            return "paused" if self.is_suspended(line.frm) or self.issuers_wait() else None
+        if self.currency(line.frm).paused or self.is_suspended(line.frm):
             return "paused"
         return self.lacks(line.frm, line.amount)
 
@@ -77,12 +77,12 @@ class Operations(State):
         if x.until < self.time:
             return "deadline_passed"
         if line.op == "reject":
-            return self.end_hold(line.hold, "rejected")
+            return "paused" if self.is_suspended(line.to) else self.end_hold(line.hold, "rejected")
         if not line.amount:
             return "zero_amount"
         if self.frozen(line.frm) or self.frozen(line.to):
             return "frozen"
-        if self.currency(line.frm).paused:
+        if self.currency(line.frm).paused or self.is_suspended(line.frm) or self.is_suspended(line.to):
             return "paused"
         return (
             self.end_hold(line.hold, "accepted", line.amount)
@@ -126,6 +126,8 @@ class Operations(State):
         if until < self.time:
             return "deadline_passed"
         x = x._replace(named=x.named or bool(s.name))
+        if line.op == "cancel" and self.is_suspended(line.frm):
+            return "paused"
         if line.op == "cancel":
             return (
                 "deadline_too_far"
@@ -145,7 +147,7 @@ class Operations(State):
             for a in parties
         ):
             return "unbalanced"
-        if any(self.currency(a).paused for a in parties):
+        if any(self.currency(a).paused or self.is_suspended(a) for a in parties):
             return "paused"
         if cause := self.lacks(line.frm, debit := max(0, -parties[line.frm])):
             return cause
@@ -186,6 +188,8 @@ class Operations(State):
             return "zero_amount"
         if self.frozen(line.frm):
             return "frozen"
+        if self.is_suspended(line.frm) or self.issuers_wait():
+            return "paused"
         if cause := self.lacks(line.frm, line.amount):
             return cause
         self.move(line.frm, -line.amount)

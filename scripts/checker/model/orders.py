@@ -11,6 +11,8 @@ from kinds import Parsed
 from model.names import Names, is_claim
 from model.state import Account, Currency
 
+RESUME = 2**32 - 1  # Thawing this number ends a suspension.
+
 
 class Orders(Names):
     def retire(self, o: Parsed) -> None:
@@ -63,6 +65,12 @@ class Orders(Names):
                 )
                 cuts.append((self.height, job, total, first + count, entry))
             for line in s.lines * (self.config.version < 4 or not is_claim(s)):
+                if self.suspended:
+                    e(
+                        "guides/settling S9",
+                        not self.is_suspended(F.actor(line)),
+                        "a suspended account uses up a name",
+                    )
                 if line.op in ("pay", "hold", "accept", "join") and self.recoveries:
                     e(
                         "guides/settling S9",
@@ -85,6 +93,8 @@ class Orders(Names):
                 if self.currency(s.scope).issuer != s.scope
                 else "frozen"
                 if self.frozen(s.scope)
+                else "paused"
+                if self.is_suspended(s.scope) or self.issuers_wait()
                 else self.change(("currency", self.account(s.scope).currency), paused=False) or "settled"
             )
         if s.kind == 3 and outcome in GOOD:
@@ -110,6 +120,8 @@ class Orders(Names):
                 if ("currency", o.currency) not in self.state
                 else self.open_accounts(entry, member, o.count)
             )
+        if o.kind == 1 and (o.account, o.frozen) == (RESUME, False) and self.config.version >= 5:
+            return self.resume(member)
         if o.kind in (1, 2):
             if not (x := self.account(o.account)) or self.carer(x.member) != member:
                 return "not_held" if x else "unknown_account"
@@ -134,6 +146,12 @@ class Orders(Names):
                     self.retire(o)
                 case 11:
                     self.changes.append(o)
+
+    def resume(self, member: int) -> str:
+        own = {m for m in self.suspended if self.carer(m) == member}
+        self.suspended -= own
+        self.awaits_quorum = self.issuers_wait()
+        return "settled" if own else "lapsed"
 
     def open_accounts(self, entry: Parsed, member: int, count: int) -> str:
         first, o = self.state["count"], entry.sub.order

@@ -7,6 +7,7 @@ from collections import Counter, defaultdict, namedtuple
 from collections.abc import Callable, Hashable
 from typing import Any
 
+from formats import quorum
 from formats.basics import SECOND
 from formats.genesis import Genesis
 from kinds import Json, Parsed
@@ -50,6 +51,7 @@ class State:
         self.admitted = {}
         self.salvages = {}
         self.last_loss = 0  # The height of the last one that has led into version 4
+        self.suspended, self.awaits_quorum = set(), False  # By the member that opened the accounts
         self.standing = []  # Freezes, thaws and accounts' new keys
         self.announced, self.threshold = {}, None
         self.issued = {}  # For a currency and a name, who has changed the supply
@@ -98,6 +100,14 @@ class State:
 
     def frozen(self, a: int) -> bool:
         return (x := self.account(a)).frozen or x.member in self.state["frozen members"]
+
+    def is_suspended(self, a: int) -> bool:
+        x = self.account(a)
+        return bool(x) and x.member in self.suspended and self.carer(x.member) is not None
+
+    def issuers_wait(self) -> bool:
+        members = self.config.members
+        return self.awaits_quorum and len(set(members) - self.suspended) < quorum(len(members), "byzantine")
 
     def currency(self, a: int) -> Currency:
         return self.state["currency", self.account(a).currency]

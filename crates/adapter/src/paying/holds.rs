@@ -140,7 +140,8 @@ impl Adapter {
             (HoldState::Open, Ok(Outcome::Frozen)) => {
                 Err(Kind::Frozen.because("the payer or the payee is frozen"))
             }
-            (HoldState::Open, Ok(Outcome::Paused)) => Err(Kind::Paused.because("the currency is paused")),
+            (HoldState::Open, Ok(Outcome::Paused)) => Err(Kind::Paused.because(
+"since a loss, it waits until the payer's and the payee's members and the currency's issuer have resumed")),
             (HoldState::Open, outcome) => {
                 Err(Kind::Unknown.because(format!("the ledger says {}", outcome?.name())))
             }

@@ -126,13 +126,10 @@ impl Adapter {
             if let Some(Included { booked, receipt }) =
                 self.send(tenure, signing_key, line.clone(), &conditions, claims, &mut signings).await?
             {
-                let moves = booked.outcome != Outcome::Paused;
-                require!(
-                    moves,
-                    Paused,
-                    "{} is paused after a recovery. Send the same request later",
-                    unit.code()
-                );
+                if booked.outcome == Outcome::Paused {
+                    let cause = Box::pin(self.client.explain_pause(line.as_ref())).await;
+                    return Err(Kind::Paused.because(format!("{cause}. Send the same request later")));
+                }
                 return Ok(Paid {
                     payment: Payment { first: booked, end: None },
                     is_repeat: false,

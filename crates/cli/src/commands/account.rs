@@ -69,7 +69,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             options.give(order, None).await
         }
         Order::Freeze(Target { account, options }) | Order::Unfreeze(Target { account, options }) => {
-            options.give(MemberOrder::FreezeAccount { account, frozen }, Some(account)).await
+            match (MemberOrder::FreezeAccount { account, frozen }) {
+                order if order == MemberOrder::RESUME => {
+                    Err(Failure::input("usage", format!("no account has the number {account}")))
+                }
+                order => options.give(order, Some(account)).await,
+            }
         }
         Order::Rekey { public_key, target: Target { account, options } } => {
             options.give(MemberOrder::RekeyAccount { account, key: public_key }, Some(account)).await

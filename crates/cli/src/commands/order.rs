@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use switchyard_client::{Client, Network, read_checkpoint, read_genesis};
+use switchyard_client::{Client, Network, Signer, read_checkpoint, read_genesis};
 use switchyard_types::*;
 
 use super::{member, operator, switch, upgrade, validator};
@@ -74,6 +74,17 @@ pub struct OrderOptions {
 impl OrderOptions {
     pub fn genesis(&self) -> Result<Genesis, Failure> {
         Ok(read_genesis(&self.net.net.join(Network::GENESIS_FILE))?)
+    }
+
+    pub fn is_offline(&self) -> bool {
+        self.sign_to.is_some()
+    }
+
+    /// The network, and the member that gives the order with its operator key.
+    pub async fn connect(&self) -> Result<(Client, ValidatorId, Signer), Failure> {
+        let client = self.net.connect()?;
+        let (member, key) = self.operator.current_operator(&client, None).await?;
+        Ok((client, member, key))
     }
 
     /// Offline, only the genesis can say which currency has a code.

@@ -293,6 +293,7 @@ fn describe(action: &Action, lines: &[ShownLine], outcomes: &[Outcome]) -> Strin
 
 pub fn describe_order(order: &MemberOrder) -> String {
     match order {
+        _ if *order == MemberOrder::RESUME => "resumes its accounts".into(),
         MemberOrder::OpenAccounts { key, currency, count } => {
             format!("opens {count} account(s) in currency {currency} under the key {key}")
         }

@@ -76,13 +76,29 @@ pub async fn send_as(
         };
         return match (client.pay_unnamed(key, terms, &action, &[], note_id).await, id) {
             (Err(error), Some(id)) => Err(failure_by_id(error, scope, id)),
-            (paid, _) => Ok(Summary::of(paid?).of_run(Run::First)),
+            (paid, _) => Ok(explained(client, paid?).await),
         };
     };
     let job = manner.impose(Job::of(label, action), not_after);
     let paid = if manner.is_retry { client.retry(key, &job).await } else { client.pay(key, &job).await };
     let summary = summarise(client, &job, paid).await?;
     Ok(if manner.is_retry { summary } else { of_first_try(client, &job, summary).await })
+}
+
+/// Says whom a payment waits for, if it has met a suspension or a pause.
+async fn explained(client: &Client, receipt: Confirmation) -> Summary {
+    let mut lines = receipt.entry().submission.content.lines().zip(receipt.outcomes());
+    let cause = match lines.find(|(_, outcome)| **outcome == Outcome::Paused) {
+        Some((line, _)) => Some(client.with_timeout(RECEIPT_WAIT).explain_pause(line).await),
+        None => None,
+    };
+    drop(lines);
+    let mut summary = Summary::of(receipt).of_run(Run::First);
+    if let Some(cause) = cause {
+        summary.text = format!("{}\n{cause}\n", summary.text.trim_end());
+        summary.json["message"] = cause.into();
+    }
+    summary
 }
 
 async fn of_first_try(client: &Client, job: &Job, summary: Summary) -> Summary {
@@ -158,7 +174,11 @@ pub async fn send_signed(
 
 /// Fails, with nothing sent, unless `key` owns `account`.
 pub async fn require_owner(client: &Client, account: AccountId, key: &Signer) -> Result<(), Failure> {
-    let scope = Scope::Account(account);
+    require_authority(client, Scope::Account(account), key).await
+}
+
+/// The same, for an account or a member.
+pub async fn require_authority(client: &Client, scope: Scope, key: &Signer) -> Result<(), Failure> {
     let validator = client.ready(client.validator_for(scope)).await?;
     lack_of_authority(client, validator, scope, key.public_key())
         .await?

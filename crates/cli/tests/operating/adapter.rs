@@ -40,10 +40,13 @@ fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
 
     doomed.net.processes.kill_all();
     std::thread::scope(|scope| {
-        let waiting = scope.spawn(|| running.pay("in-flight", &order(2)).json(200));
-        doomed.recover(&ALL);
-        assert_eq!(waiting.join().unwrap()["repeat"], false);
+        let waiting = scope.spawn(|| running.pay("in-flight", &order(2)).json(503));
+        crate::suspension::lose(&mut doomed);
+        let refusal = waiting.join().unwrap();
+        assert!(refusal.to_string().contains("until member 2 runs `switchyard member resume`"), "{refusal}");
     });
+    doomed.net.folder.resume_members();
+    assert_eq!(running.pay("in-flight", &order(2)).json(200)["repeat"], false);
     for ((adapter, from), cursor) in [(running, 2), (start(&doomed, 3), 3)].into_iter().zip(cursors) {
         adapter.get(&format!("/v1/payments/undone?from={from}")).fails(404, "not_found");
         let given_up = adapter.get(&format!("/v1/feed?after={cursor}"));
@@ -51,8 +54,12 @@ fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
         for (key, repeat) in [("kept", true), ("undone", false), ("undone", true), ("in-flight", from == 2)] {
             assert_eq!(adapter.pay(key, &order(from)).json(200)["repeat"], repeat, "{key}");
         }
-        assert_eq!(adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(), 2);
-        assert_eq!(adapter.follow(&mut "0".into()).len(), 3);
+        let paused = usize::from(from == 2);
+        assert_eq!(
+            adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(),
+            2 + paused
+        );
+        assert_eq!(adapter.follow(&mut "0".into()).len(), 3 + paused);
     }
     assert_eq!(doomed.run("balance 9").done()["balance"], 1006);
 }

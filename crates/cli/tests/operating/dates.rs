@@ -204,6 +204,8 @@ fn a_live_quorum_chooses_against_a_recovery_of_which_no_trace_was_left() {
 fn a_recovery_among_wrong_clocks_moves_no_block_time_and_ends_the_undone_payment() {
     let mut aged = Aged::start();
     let undone = aged.pay(300, &ALL);
+    // An order needs a clock that agrees with the validators'.
+    aged.net.folder.resumes_members = false;
     for (file, clocks, median) in
         [("slow.json", [0, IMAGE, IMAGE, IMAGE], IMAGE), ("fast.json", [600; 4], 600)]
     {
@@ -217,6 +219,7 @@ fn a_recovery_among_wrong_clocks_moves_no_block_time_and_ends_the_undone_payment
         assert_eq!(time_of(base.next()), time_of(base));
     }
     aged.back_up();
+    aged.net.folder.resume_members();
     aged.assert_is_paid_once(&undone);
 }
 

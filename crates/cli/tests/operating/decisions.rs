@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
 use crate::recovery::{approve, await_stall_from};
+use crate::suspension::{assert_waits_for_its_member, forget_orders, lose};
 
 #[test]
 fn the_drafter_waits_for_a_slow_survivor() {
@@ -528,37 +529,31 @@ fn known_bug_a_loss_brings_back_the_validator_keys_that_its_quorum_needs() {
     });
 }
 
-/// A known issue. Nothing that survives holds the order.
+/// Nothing that survives holds the order.
 #[test]
-#[should_panic(expected = "the frozen account pays")]
-fn known_bug_a_loss_undoes_a_freeze_that_no_validator_remembers() {
+fn a_frozen_account_that_no_validator_remembers_does_not_pay_after_a_loss() {
     let mut doomed = Doomed::start();
     doomed.await_height(&doomed.run("account freeze 0 --member 0").done()["height"]);
-    doomed.net.processes.kill_all();
-    ALL.iter().for_each(|its| _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))));
-    doomed.recover(&ALL);
-    let paid = doomed.run("transfer --from 0 --to 1 --amount 1");
-    assert_ne!(paid.json["status"], "settled", "the frozen account pays");
+    forget_orders(&mut doomed);
+    lose(&mut doomed);
+    assert_waits_for_its_member(&doomed, 0, "account freeze 0");
 }
 
-/// A known issue. Nothing that survives holds the order.
+/// Nothing that survives holds the order.
 #[test]
-#[should_panic(expected = "the replaced key is back")]
-fn known_bug_a_loss_undoes_an_accounts_key_that_no_validator_remembers() {
+fn a_replaced_key_that_no_validator_remembers_does_not_pay_after_a_loss() {
     let mut doomed = Doomed::start();
     let key = doomed.run("keygen --out new.key").done()["public_key"].take();
     let rekey = format!("account rekey 8 --public-key {} --member 0", key.as_str().unwrap());
     doomed.await_height(&doomed.run(&rekey).done()["height"]);
-    doomed.net.processes.kill_all();
-    ALL.iter().for_each(|its| _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))));
-    doomed.recover(&ALL);
-    assert_eq!(doomed.run("balance 8").done()["key"], key, "the replaced key is back");
+    forget_orders(&mut doomed);
+    lose(&mut doomed);
+    assert_waits_for_its_member(&doomed, 8, rekey.trim_end_matches(" --member 0"));
 }
 
-/// A known issue. A validator keeps one proof for each subject, and the undone unfreeze has taken the place of the freeze.
+/// A validator keeps one proof for each subject, and the undone unfreeze has taken the place of the freeze.
 #[test]
-#[should_panic(expected = "the second loss lifts the freeze")]
-fn known_bug_a_second_loss_undoes_a_freeze_whose_unfreeze_the_first_has_undone() {
+fn an_account_whose_unfreeze_one_loss_has_undone_does_not_pay_after_a_second() {
     let mut doomed = Doomed::start();
     let move_backups = |doomed: &Doomed, from: &str, to: &str| {
         for its in ALL {
@@ -580,14 +575,16 @@ fn known_bug_a_second_loss_undoes_a_freeze_whose_unfreeze_the_first_has_undone()
     move_backups(&doomed, "older", "backup");
     doomed.restore(&ALL);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
-    let proposed = doomed.run("recover propose second.json --accept-loss").done();
-    assert!(proposed["undone"]["salvage"]["orders"].is_array(), "the second loss lifts the freeze");
+    doomed.run("recover propose second.json --accept-loss").done();
+    approve(&doomed.net.folder, "recover approve second.json");
+    doomed.net.folder.resumes_members = false;
+    doomed.run("recover submit second.json").done();
+    assert_waits_for_its_member(&doomed, 4, "account freeze 4");
 }
 
-/// A known issue. The only file `orders` is from before the first loss, so nothing shows whether that has kept the freeze.
+/// The only file `orders` is from before the first loss, so nothing shows whether that has kept the freeze.
 #[test]
-#[should_panic(expected = "the second loss lifts the freeze")]
-fn known_bug_a_second_loss_undoes_a_freeze_if_no_validator_has_noted_the_first() {
+fn a_frozen_account_does_not_pay_after_a_second_loss_if_no_validator_has_noted_the_first() {
     let mut doomed = Doomed::start();
     doomed.run("account freeze 4 --member 0").done();
     await_orders(&doomed.net.folder, 3);
@@ -599,8 +596,8 @@ fn known_bug_a_second_loss_undoes_a_freeze_if_no_validator_has_noted_the_first()
     doomed.net.processes.kill_all();
     (0..3).for_each(|its| _ = fs::remove_file(orders(&doomed, its)));
     fs::write(orders(&doomed, 3), earlier).unwrap();
-    doomed.recover(&ALL);
-    assert_eq!(doomed.run("balance 4").done()["frozen"], true, "the second loss lifts the freeze");
+    lose(&mut doomed);
+    assert_waits_for_its_member(&doomed, 4, "account freeze 4");
 }
 
 /// Goes back to the backups, with the files `orders` of the `witnesses` alone. Returns the orders that the draft keeps.
@@ -635,19 +632,23 @@ fn a_later_loss_keeps_what_an_interrupted_one_has_kept() {
     assert_eq!(draft_loss(&mut doomed, "third.json", &ALL), freeze);
 }
 
-/// A known issue. The chain that stands cannot prove a block that it has given up, and one validator's word is too little.
+/// The chain that stands cannot prove a block that it has given up, and one validator's word is too little.
 #[test]
-#[should_panic(expected = "the account is not frozen")]
-fn known_bug_a_second_loss_ignores_an_undone_key_that_only_one_validator_remembers() {
+fn a_replaced_key_that_only_an_undone_block_proves_does_not_pay_after_a_second_loss() {
     let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
     let key = doomed.run("keygen --out new.key").done()["public_key"].take();
-    doomed.run(&format!("account rekey 12 --public-key {} --member 0", key.as_str().unwrap())).done();
+    let rekey = format!("account rekey 12 --public-key {}", key.as_str().unwrap());
+    doomed.run(&format!("{rekey} --member 0")).done();
     await_orders(&doomed.net.folder, 0);
     draft_loss(&mut doomed, "first.json", &[0]);
     doomed.run("recover submit first.json").done();
     doomed.run("upgrade now --to 4 --timeout 120").done();
+    doomed.run("upgrade now --to 5 --timeout 120").done();
     doomed.await_height(&doomed.pay(2)["height"]);
-    assert!(draft_loss(&mut doomed, "second.json", &[0]).is_array(), "the account is not frozen");
+    draft_loss(&mut doomed, "second.json", &[0]);
+    doomed.net.folder.resumes_members = false;
+    doomed.run("recover submit second.json").done();
+    assert_waits_for_its_member(&doomed, 12, &rekey);
 }
 
 /// The draft is from machines that have forgotten the new key. One member's checkpoint holds it, and so does validator 0's.

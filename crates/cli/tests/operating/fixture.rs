@@ -56,11 +56,13 @@ pub struct Folder {
     root: TempDir,
     /// Whether its commands run with [`MINIATURE_VARIABLE`].
     pub is_miniature: bool,
+    /// Whether every member resumes as soon as `recover submit` has succeeded.
+    pub resumes_members: bool,
 }
 
 impl Folder {
     pub fn new() -> Self {
-        Self { root: tempfile::tempdir().unwrap(), is_miniature: false }
+        Self { root: tempfile::tempdir().unwrap(), is_miniature: false, resumes_members: true }
     }
 
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
@@ -94,7 +96,29 @@ impl Folder {
     }
 
     pub fn run(&self, line: &str) -> Ran {
-        Ran::of(self.spawn(line))
+        let ran = Ran::of(self.spawn(line));
+        if self.resumes_members && line.starts_with("recover submit") && ran.exit == 0 {
+            self.resume_members();
+        }
+        ran
+    }
+
+    /// Ends the suspension of each member whose operator key is derived, or lies in this folder or in its validator's.
+    pub fn resume_members(&self) {
+        let members = self.run("member list").json["members"].as_array().cloned().unwrap_or_default();
+        for listed in members.iter().filter(|its| its["suspended"] == true) {
+            let member = &listed["member"];
+            let folders = [self.path(""), self.path(format!("validator-{member}"))];
+            let files = folders.iter().flat_map(std::fs::read_dir).flatten().flatten().map(|its| its.path());
+            let is_its_key = |file: &PathBuf| {
+                file.extension().is_some_and(|its| its == "key")
+                    && switchyard_client::Signer::open_blocking(file)
+                        .is_ok_and(|key| listed["operator_key"] == key.public_key().to_string())
+            };
+            let key = files.filter(is_its_key).map(|file| format!("--key {}", file.display())).next();
+            let resumed = self.run(&format!("member resume --member {member} {}", key.unwrap_or_default()));
+            assert!(resumed.exit == 0 || resumed.json["error"] == "unauthorised", "{resumed:?}");
+        }
     }
 
     /// Runs `calls` with a client of this folder's test network, and with the keys of all its accounts.

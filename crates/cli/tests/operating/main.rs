@@ -29,6 +29,7 @@ mod runbooks;
 mod short_genesis;
 mod slow_lines;
 mod status;
+mod suspension;
 mod switches;
 mod testnet;
 mod undone_holds;

@@ -77,7 +77,7 @@ fn it_stays_in_a_version_that_was_activated() {
         (&mut upgraded(), |net: &mut Net, validator| start_new(&mut net.processes, &net.folder, validator));
     net.processes.kill_all();
     ALL.into_iter().for_each(|validator| start(net, validator));
-    for version in [FormatVersion::NEWEST, FormatVersion::NEWEST.next()] {
+    for version in (FormatVersion::V4.0..=FormatVersion::NEWEST.next().0).map(FormatVersion) {
         await_ready(&net.folder, &ALL);
         net.folder.run(&format!("upgrade now --to {version}")).done();
     }

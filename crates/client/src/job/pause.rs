@@ -1,29 +1,41 @@
-//! Which payers of a list must wait for their currency to be resumed.
+//! Which payers of a list must wait for their member to resume, or for their currency to be resumed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use switchyard_api::Cause;
 use switchyard_types::*;
 
 use super::{Run, line_at};
+use crate::suspension::suspension_text;
 use crate::{Error, Proofs};
-
-fn paused(account: &AccountId) -> Error {
-    let detail = format!(
-        "the currency of account {account} has been paused since a loss, until the issuer resumes it"
-    );
-    Error::Refused { cause: Cause::Paused, detail }
-}
 
 impl Run {
     /// The sets of actors with a line left that a pause stops, and an error that names one of their accounts. If that cannot
     /// be read, the ledger still stops them.
     pub(super) async fn paused_sets(&self) -> (BTreeSet<Vec<usize>>, Option<Error>) {
-        let accounts = Box::pin(self.paused_accounts()).await.unwrap_or_default();
-        let is_paused = |actor: &usize| matches!(self.job.list.actors[*actor].scope, Scope::Account(its) if accounts.contains(&its));
+        let paused = Box::pin(self.paused_accounts()).await.unwrap_or_default().into_iter().map(|account| {
+            let detail = format!(
+                "the currency of account {account} has been paused since a loss, until the issuer resumes it"
+            );
+            (account, detail)
+        });
+        let suspended = Box::pin(self.suspended_accounts()).await.unwrap_or_default();
+        let suspended =
+            suspended.into_iter().map(|(account, keeper)| (account, suspension_text(account, keeper)));
+        let accounts = BTreeMap::from_iter(paused.chain(suspended));
+        let is_paused = |actor: &usize| matches!(self.job.list.actors[*actor].scope, Scope::Account(its) if accounts.contains_key(&its));
         let sets = BTreeSet::from_iter(self.unfinished_sets().filter(|set| set.iter().any(is_paused)));
-        let error = accounts.first().filter(|_| !sets.is_empty()).map(paused);
-        (sets, error)
+        let detail = accounts.into_values().next().filter(|_| !sets.is_empty());
+        (sets, detail.map(|detail| Error::Refused { cause: Cause::Paused, detail }))
+    }
+
+    async fn suspended_accounts(&self) -> Result<Vec<(AccountId, ValidatorId)>, Error> {
+        let left = (0..self.actors.len()).flat_map(|actor| self.left(actor));
+        let lines = left.filter_map(|at| line_at(self.job.action(), *at));
+        if self.client.epochs().newest_recovery().is_none() {
+            return Ok(Vec::new());
+        }
+        self.client.suspended_among(&Vec::from_iter(BTreeSet::from_iter(lines.map(LineRef::actor)))).await
     }
 
     async fn paused_accounts(&self) -> Result<BTreeSet<AccountId>, Error> {

@@ -111,7 +111,9 @@ impl Tally {
             return Ok(0);
         }
         let agreeing = self.saying(cause).count();
-        if is_for_now(cause) && (self.sole_source || agreeing >= self.witnesses) {
+        // A read is `paused` if only a suspended member's record admits this client. It leaves nothing that could settle.
+        let may_settle = is_for_now(cause) && !matches!((kind, cause), (Kind::Read, Cause::Paused));
+        if may_settle && (self.sole_source || agreeing >= self.witnesses) {
             let detail =
                 format!("{}: {detail}. It can still settle if that changes within its minute", cause.name());
             return Err(Error::Unknown { last: Some(cause), detail });

@@ -24,6 +24,7 @@ mod meter;
 mod outlet;
 mod places;
 mod read;
+mod restricted;
 mod room;
 mod server;
 mod service;

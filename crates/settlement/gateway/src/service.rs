@@ -11,8 +11,9 @@ use crate::context::Context;
 use crate::framed::Framed;
 use crate::outlet::Replies;
 use crate::read::{Checker, Quota};
+use crate::restricted::{RESTRICTED, is_restricted};
 use crate::room::Caller;
-use crate::{Seat, decision, read, submit};
+use crate::{Seat, decision, read, restricted, submit};
 
 const OBSERVER_ONLY_READS: &str = "this is an observer, which only serves reads: send this to a validator";
 
@@ -35,8 +36,24 @@ impl Service {
             _ if matches!(self.0.sources.seat, Seat::Observer(_)) => {
                 Err(self.0.refusal(Cause::ReadOnly, OBSERVER_ONLY_READS))
             }
-            Some(Role::Writer) => Ok(()),
+            Some(Role::Writer | Role::Restricted) => Ok(()),
             _ => Err(self.0.refusal(Cause::ReadOnly, "this validator lets this client only read")),
+        }
+    }
+
+    /// Every call that can show accounts or payments begins with this.
+    pub fn require_unrestricted<T>(&self, request: &Request<T>) -> Result<(), Refusal> {
+        self.require_unrestricted_unless(request, |_| false)
+    }
+
+    pub fn require_unrestricted_unless<T>(
+        &self,
+        request: &Request<T>,
+        shows_none: impl FnOnce(&T) -> bool,
+    ) -> Result<(), Refusal> {
+        match is_restricted(request) && !shows_none(request.get_ref()) {
+            true => Err(self.0.refusal(Cause::Paused, RESTRICTED)),
+            false => Ok(()),
         }
     }
 }
@@ -50,6 +67,7 @@ impl Validator for Service {
 
     async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
         self.require_writer(&request)?;
+        self.require_unrestricted_unless(&request, |its| restricted::may_submit(&its.submission))?;
         reply(submit::call::one(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -67,6 +85,7 @@ impl Validator for Service {
     }
 
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
+        self.require_unrestricted_unless(&request, restricted::may_get_accounts)?;
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         if request.get_ref().height.is_some() {
             self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
@@ -75,30 +94,36 @@ impl Validator for Service {
     }
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
+        self.require_unrestricted(&request)?;
         self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::block(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
+        self.require_unrestricted_unless(&request, restricted::may_get_receipt)?;
         self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_outcomes(&self, request: Request<OutcomesRequest>) -> Reply<OutcomesReply> {
+        self.require_unrestricted(&request)?;
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         reply(read::outcomes(&self.0, &caller(&request), Checker::of(&request), request.into_inner()).await)
     }
 
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
+        self.require_unrestricted_unless(&request, restricted::may_get_names)?;
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         reply(read::names(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {
+        self.require_unrestricted(&request)?;
         reply(read::holds(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_open_holds(&self, request: Request<OpenHoldsRequest>) -> Reply<OpenHoldsReply> {
+        self.require_unrestricted(&request)?;
         reply(read::open_holds(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -106,6 +131,7 @@ impl Validator for Service {
         &self,
         request: Request<MemberAccountsRequest>,
     ) -> Reply<MemberAccountsReply> {
+        self.require_unrestricted(&request)?;
         self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::member_accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
@@ -149,15 +175,18 @@ impl Validator for Service {
     }
 
     async fn fetch(&self, request: Request<FetchRequest>) -> Reply<FetchReply> {
+        self.require_unrestricted(&request)?;
         reply(read::fetch(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
+        self.require_unrestricted(&request)?;
         self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::follow::blocks(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
+        self.require_unrestricted(&request)?;
         self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         let (caller, checker, span) = (caller(&request), Checker::of(&request), request.into_inner());
         match span.in_pieces {
@@ -167,11 +196,13 @@ impl Validator for Service {
     }
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
+        self.require_unrestricted(&request)?;
         self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::movements_digest(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
+        self.require_unrestricted(&request)?;
         self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::movements(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }

@@ -26,13 +26,15 @@ impl Tls {
         client_authority: &[u8],
         reader_authority: &[u8],
     ) -> Result<Self, StartError> {
-        Self::admitting([certificate, key, client_authority, reader_authority], [])
+        Self::admitting([certificate, key, client_authority, reader_authority], [], [])
     }
 
-    /// The same, and it also admits the certificates that members have `posted` on the chain.
+    /// The same, and it also admits the certificates that members have `posted` on the chain. Those of suspended members
+    /// are `restricted`.
     pub fn admitting(
         [certificate, key, client_authority, reader_authority]: [&[u8]; 4],
         posted: impl IntoIterator<Item = Fingerprint>,
+        restricted: impl IntoIterator<Item = Fingerprint>,
     ) -> Result<Self, StartError> {
         let blame = |setting| move |cause| StartError::Tls { setting, cause };
         let clients = Arc::new(Clients {
@@ -40,6 +42,7 @@ impl Tls {
                 .map_err(blame("client_authority"))?
                 .with_posted(posted),
             readers: TrustList::parse(reader_authority).map_err(blame("reader_authority"))?,
+            restricted: TrustList::default().with_posted(restricted),
         });
         if clients.writers.is_empty() {
             tracing::warn!(

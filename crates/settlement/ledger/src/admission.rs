@@ -77,7 +77,7 @@ impl State {
         }
         if content.name.is_some() {
             self.check_name_quota(content, now)?;
-            if self.meets_a_pause(content) {
+            if self.meets_a_pause(content) || self.meets_a_suspension(content) {
                 return Err(Fate::Paused);
             }
         }

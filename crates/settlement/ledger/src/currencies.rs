@@ -35,8 +35,9 @@ impl State {
         &mut Arc::make_mut(&mut self.currencies)[usize::from(id.0)]
     }
 
-    pub fn check_running(&self, currency: CurrencyId) -> Result<(), Outcome> {
-        require(!self.currency(currency).paused, Outcome::Paused)
+    #[inline]
+    pub fn check_running(&self, holder: HolderCell) -> Result<(), Outcome> {
+        require(!self.currency(holder.currency).paused && !self.is_suspended(holder), Outcome::Paused)
     }
 
     /// Whether a line that a pause can stop names an account whose currency is paused. From version 4 on, a claim passes,
@@ -54,6 +55,19 @@ impl State {
             && content.lines().filter(LineRef::waits_in_a_pause).any(is_stopped)
     }
 
+    /// Whether a line, other than a claim, needs an account that is suspended. Such an account can only be paid.
+    pub fn meets_a_suspension(&self, content: &Content) -> bool {
+        let is_suspended = |account| self.check_resumed(account).is_err();
+        let is_stopped = |line: LineRef| {
+            line.needs_resumed().any(is_suspended) || line.changes_supply() && self.are_issuers_suspended()
+        };
+        self.may_suspend_anybody() && !content.is_claim() && content.lines().any(is_stopped)
+    }
+
+    fn check_issuer_resumed(&self, issuer: AccountId) -> Result<(), Outcome> {
+        self.check_resumed(issuer).and(require(!self.are_issuers_suspended(), Outcome::Paused))
+    }
+
     fn issued_by(&self, account: AccountId) -> Result<CurrencyId, Outcome> {
         let currency = self.accounts.holder(account).map(|holder| holder.currency);
         currency.filter(|id| self.currency(*id).issuer == Some(account)).ok_or(Outcome::NotIssuer)
@@ -63,6 +77,7 @@ impl State {
     pub fn issue(&mut self, transfer: &Transfer) -> Verdict {
         let id = self.issued_by(transfer.from)?;
         self.check_parties(transfer)?;
+        self.check_issuer_resumed(transfer.from)?;
         let supply = self.currency(id).supply.checked_add(transfer.amount).ok_or(Outcome::SupplyFull)?;
         self.currency_mut(id).supply = supply;
         Ok(Outcome::Settled)
@@ -71,6 +86,7 @@ impl State {
     pub fn redeem(&mut self, transfer: &Transfer) -> Verdict {
         let id = self.issued_by(transfer.from)?;
         self.check_parties(transfer)?;
+        self.check_issuer_resumed(transfer.from)?;
         self.check_funds(transfer)?;
         self.currency_mut(id).supply -= transfer.amount;
         Ok(Outcome::Settled)
@@ -87,7 +103,17 @@ impl State {
 
     /// A loss may have undone a redemption for which cash has left. Only the issuer can know.
     pub fn pause_currencies(&mut self) {
-        Arc::make_mut(&mut self.currencies).iter_mut().for_each(|each| each.paused = each.issuer.is_some());
+        Arc::make_mut(&mut self.currencies).iter_mut().for_each(|each| each.paused |= each.issuer.is_some());
+    }
+
+    /// Takes a currency from an issuer that a lost block has replaced by the account `successor`. It stays paused until a motion
+    /// has named the next. Numbers are never given out twice, so an issuer with a lower one is an earlier one.
+    pub fn dismiss_issuer(&mut self, id: CurrencyId, successor: AccountId) {
+        if usize::from(id.0) < self.currencies.len()
+            && let Some(issuer) = self.currency_mut(id).issuer.take_if(|issuer| *issuer < successor)
+        {
+            self.governance_mut().suspension.dismissed.insert(id, issuer);
+        }
     }
 
     pub fn resume_currency(&mut self, account: AccountId) -> Verdict {
@@ -96,6 +122,7 @@ impl State {
             self.accounts.holder(account).is_some_and(|issuer| !self.is_frozen(issuer)),
             Outcome::Frozen,
         )?;
+        self.check_issuer_resumed(account)?;
         self.currency_mut(id).paused = false;
         Ok(Outcome::Settled)
     }
@@ -124,8 +151,9 @@ impl State {
         if usize::from(currency.0) == self.currencies.len() {
             Arc::make_mut(&mut self.currencies).push(Currency::default());
         }
+        let dismissed = self.governance_mut().suspension.dismissed.remove(&currency);
         if self.follows(FormatVersion::V4) {
-            let before = self.currency(currency).issuer.map_or(Note::SCOPE, Scope::Account);
+            let before = self.currency(currency).issuer.or(dismissed).map_or(Note::SCOPE, Scope::Account);
             self.take_note(Note::Appointment { issuer }, before, stamp, [(index, Outcome::Opened(issuer))]);
         }
         let currency = self.currency_mut(currency);

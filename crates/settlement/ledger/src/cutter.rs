@@ -209,6 +209,9 @@ impl<'a> Cutter<'a> {
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Verdict {
         let (state, stamp) = (&mut *self.state, self.block.stamp);
         Ok(match *order {
+            _ if *order == MemberOrder::RESUME && state.follows(FormatVersion::V5) => {
+                state.resume_member(member)?
+            }
             MemberOrder::OpenAccount { key } => {
                 state.open_accounts((member, key, CurrencyId(0)), 1, stamp.time)?
             }
@@ -346,6 +349,7 @@ impl<'a> Cutter<'a> {
         };
         header.set_rollout(&governance.rollout);
         header.set_roster(&outline.added.members.mark);
+        header.set_suspended(&self.state.suspended());
         if let Some(deadline) = self.state.holds.next_deadline() {
             header.set_due(deadline);
         }

@@ -1,6 +1,7 @@
 //! Switches, activations, rejoins, new keys and changes of members: all that ends an epoch.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +10,7 @@ use switchyard_types::*;
 
 use crate::register::Stamp;
 use crate::seats::{Debts, POSTS, REJOINS, REKEYS, Seat, VALIDATOR_REST_MIN};
+use crate::suspension::Suspension;
 
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
 pub const EPOCH_SPAN_MIN: Duration = Duration::from_secs(3);
@@ -21,7 +23,7 @@ const MODELS: [(&str, FaultModel); 4] = [
     ("hotstuff", FaultModel::Byzantine),
 ];
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Governance {
     /// The epoch of the next block.
     pub epoch: EpochConfig,
@@ -36,12 +38,49 @@ pub struct Governance {
     rekeys: Debts,
     posts: Debts,
     membership_waiting: Option<MembershipMotion>,
+    /// It has bytes only once a loss has suspended the members, so earlier states keep their roots.
+    pub suspension: Suspension,
+}
+
+impl BorshSerialize for Governance {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.epoch, self.epoch_began, self.motions, &self.pending_switch, self.rollout)
+            .serialize(writer)?;
+        (&self.seats, &self.operators_waiting, &self.rejoins, &self.rekeys, &self.posts).serialize(writer)?;
+        self.membership_waiting.serialize(writer)?;
+        self.epoch.last_suspension().map_or(Ok(()), |_| self.suspension.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Governance {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let epoch = EpochConfig::deserialize_reader(reader)?;
+        Ok(Self {
+            epoch_began: BorshDeserialize::deserialize_reader(reader)?,
+            motions: BorshDeserialize::deserialize_reader(reader)?,
+            pending_switch: BorshDeserialize::deserialize_reader(reader)?,
+            rollout: BorshDeserialize::deserialize_reader(reader)?,
+            seats: BorshDeserialize::deserialize_reader(reader)?,
+            operators_waiting: BorshDeserialize::deserialize_reader(reader)?,
+            rejoins: BorshDeserialize::deserialize_reader(reader)?,
+            rekeys: BorshDeserialize::deserialize_reader(reader)?,
+            posts: BorshDeserialize::deserialize_reader(reader)?,
+            membership_waiting: BorshDeserialize::deserialize_reader(reader)?,
+            suspension: match epoch.last_suspension() {
+                Some(_) => Suspension::deserialize_reader(reader)?,
+                None => Suspension::default(),
+            },
+            epoch,
+        })
+    }
 }
 
 impl Governance {
     pub fn new(genesis: &Header) -> Self {
         let epoch = Epoch::after(genesis).expect("the genesis names the first epoch").config;
         let seats = vec![Seat::IDLE; epoch.validators.len()];
+        let mut suspension = Suspension::default();
+        suspension.begin(&epoch, genesis.height);
         Self {
             epoch,
             epoch_began: genesis.time,
@@ -54,6 +93,7 @@ impl Governance {
             rekeys: Debts::default(),
             posts: Debts::default(),
             membership_waiting: None,
+            suspension,
         }
     }
 
@@ -283,6 +323,8 @@ impl Governance {
         }
         if let Some(loss) = proposal.loss() {
             self.take_loss(&loss, last_block.height);
+            self.epoch.suspend_for(&loss, ended.version, last_block.height);
+            self.suspension.begin(&self.epoch, last_block.height);
         }
         self.epoch.follow(ended, parent, proposal);
         change

@@ -38,6 +38,7 @@ mod shares;
 mod slots;
 mod snapshot;
 mod state;
+mod suspension;
 mod tables;
 
 pub use genesis::{GenesisError, check_addition, check_genesis};

@@ -98,7 +98,7 @@ impl State {
         if Build::TRIAL.is_some_and(|trial| self.governance.epoch.version >= trial.version) {
             require(transfer.reference != "trial", Outcome::Frozen)?;
         }
-        self.check_running(self.check_parties(transfer)?.currency)?;
+        self.check_running(self.check_parties(transfer)?)?;
         self.check_funds(transfer).map(|()| Outcome::Settled)
     }
 

@@ -28,6 +28,7 @@ impl State {
                     });
                 }
                 StandingOrder::Post(_) => {}
+                StandingOrder::Dismiss { currency, successor } => self.dismiss_issuer(currency, successor),
             }
         }
     }

@@ -43,6 +43,7 @@ fn last_header(state: &State, parent: &Header, proposal: &Proposal) -> Header {
     // Release 0.7.0 applied none of this, and made no loss that names version 4.
     if let Some(loss) = proposal.loss().filter(|loss| loss.version >= Some(FormatVersion::V4)) {
         next.epoch.take_loss(&loss, stamp.height);
+        next.epoch.suspend_for(&loss, ended.version, stamp.height);
     }
     next.epoch.follow(ended, &parent_hash, proposal);
     Header {

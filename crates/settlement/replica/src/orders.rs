@@ -113,10 +113,9 @@ impl Orders {
 mod tests {
     use super::*;
 
-    /// A known issue. The file is written whole, and a decision must fit one proposal.
+    /// The file is written whole, and a decision must fit one proposal. The suspension after a loss covers older orders.
     #[test]
-    #[should_panic(expected = "the oldest freeze is forgotten")]
-    fn known_bug_a_validator_remembers_only_so_many_freezes() {
+    fn a_validator_remembers_the_newest_orders_on_accounts() {
         let genesis =
             TestNetwork::new(1, 1, 0).genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
         let (mut orders, network) = (Orders::default(), genesis.id());
@@ -136,7 +135,8 @@ mod tests {
                 inclusion: Inclusion { height: Height(0), position, entry, path: Vec::new() },
             };
             orders.note(OrderEvidence::Order(proof.into()), &network, &Handoffs::default());
-            assert_eq!(orders.all().count(), position as usize + 1, "the oldest freeze is forgotten");
+            assert_eq!(orders.all().count(), (position as usize + 1).min(ACCOUNT_ORDERS_MAX));
         }
+        assert_eq!(orders.proofs.keys().next(), Some(&OrderSubject::Freeze(AccountId(1))));
     }
 }

@@ -15,6 +15,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     let (roster, epochs) = (client.roster().await?, client.epochs());
+    let suspended = client.suspended_members().await?;
     let (committee, quorum) = (epochs.current().committee(), epochs.current().quorum());
     let (mut text, mut members) =
         (format!("{} members, of whom {quorum} are a quorum\n", committee.size()), Vec::new());
@@ -28,9 +29,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             Some(keeper) => format!(": retired, and member {keeper} cares for its accounts"),
             None => ": retired, and its accounts are frozen".into(),
         };
-        text += &format!("{member:>4}  {}{state}\n", name.escape_debug());
+        let suspension = if suspended.contains(member) { " (SUSPENDED)" } else { "" };
+        text += &format!("{member:>4}  {}{suspension}{state}\n", name.escape_debug());
         members.push(json!({
             "member": member, "name": name, "retired": !committee.has(member), "keeper": keeper, "contact": contact,
+            "suspended": suspended.contains(member),
             "validator_key": epochs.current().keys[member.index()], "operator_key": epochs.operators()[member.index()],
         }));
     }

@@ -3,6 +3,7 @@ mod motion;
 mod newcomer;
 mod now;
 mod post;
+mod resume;
 
 pub use self::motion::require_ready;
 pub use self::now::admit;
@@ -10,7 +11,7 @@ use crate::failure::Failure;
 use crate::report::Report;
 use crate::user::motion_file::{ApproveArgs, MotionFile};
 
-/// Admit or retire a member by motion, list the members, or post your addresses and certificates
+/// Admit or retire a member by motion, list the members, post your addresses and certificates, or resume after a loss
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -21,6 +22,7 @@ pub struct Args {
 enum Step {
     List(list::Args),
     Post(post::Args),
+    Resume(resume::Args),
     Apply(newcomer::ApplyArgs),
     Propose(motion::ProposeArgs),
     Approve(ApproveArgs),
@@ -33,6 +35,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::List(args) => list::run(args).await,
         Step::Post(args) => post::run(args).await,
+        Step::Resume(args) => resume::run(args).await,
         Step::Apply(args) => newcomer::apply(args),
         Step::Propose(args) => motion::propose(args).await,
         Step::Approve(args) => MotionFile::<switchyard_types::MembershipMotion>::approve(args),

@@ -203,7 +203,8 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
         "\naccounts    any that were opened later are gone, and their numbers pay nobody. The next is number {next_account}\n\
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
          orders      later orders and motions, such as freezes, new keys and posts, are undone unless listed as kept\n\
-         currencies  each that has an issuer is paused until the issuer resumes it"
+         currencies  each that has an issuer is paused until the issuer resumes it\n\
+         members     from version 5 on, each one's accounts are suspended until it runs `member resume`"
     );
     if !generations.is_empty() {
         let marks: Vec<_> = generations.iter().map(ToString::to_string).collect();
@@ -391,7 +392,7 @@ fn recovered(decision: &Decision, epoch: EpochNumber) -> Report {
     let mut text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
     if decision.accepts_loss {
         text += &undone_text(decision);
-        text += "\nGive the undone orders and motions again before clients return: see \"After a loss\" in docs/operations/recovering.md";
+        text += "\nGive the undone orders and motions again, and then run `switchyard member resume`: see \"After a loss\" in docs/operations/recovering.md";
     }
     Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height}))
 }

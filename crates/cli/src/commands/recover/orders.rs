@@ -42,7 +42,8 @@ pub async fn gather(
                 }
             };
             // An undone key may have displaced the proof of the one in force, so it is doubted, which freezes its account.
-            let is_key = matches!(proof.subject(), Some(OrderSubject::Key(_)));
+            // An undone issuer may have done the same.
+            let is_key = matches!(proof.subject(), Some(OrderSubject::Key(_) | OrderSubject::Issuer(_)));
             let header = proof.header().filter(|_| is_key || !proof.is_given_up_on(known));
             let Some(block) = header.map(Header::hash) else { continue };
             let (holders, copies) = shown.entry((proof.rank(), block, encode(&proof.inclusion))).or_default();

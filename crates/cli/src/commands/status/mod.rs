@@ -56,6 +56,8 @@ struct Status {
     panel: Option<Vec<ValidatorId>>,
     pending_switch: Option<Switch>,
     versions: Versions,
+    /// The members that have yet to resume after a loss. None if that cannot be read now.
+    suspended: Option<Vec<ValidatorId>>,
     quorum: usize,
     voters: usize,
     buffered_bytes: u64,
@@ -124,7 +126,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 (status.diagnosis.state, status.diagnosis.explanation) = obstacle;
                 Exit::NotNow
             }
-            None => Exit::Done,
+            None => {
+                let suspended = client.with_timeout(SURVEY_PATIENCE_MAX).suspended_members().await;
+                status.suspended = suspended.ok().map(|members| members.iter().collect());
+                Exit::Done
+            }
         },
         State::Stalled | State::Behind | State::ClocksDiffer => Exit::NotNow,
     };
@@ -256,6 +262,7 @@ impl Status {
             panel: engine.panel,
             pending_switch: engine.pending_switch,
             versions: engine.versions,
+            suspended: None,
             quorum: engine.quorum,
             voters: engine.voters,
             buffered_bytes: node.buffered_bytes,

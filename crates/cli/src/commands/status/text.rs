@@ -51,6 +51,12 @@ pub fn render(status: &Status) -> String {
         let unready: Vec<_> = all.filter(|validator| !ready.contains(validator)).collect();
         lines.extend((!unready.is_empty()).then(|| format!("not ready {}", list(&unready))));
     }
+    if let Some(members @ [_, ..]) = status.suspended.as_deref() {
+        lines.push(format!(
+            "SUSPENDED {}: their accounts cannot pay until they run `member resume`",
+            list(members)
+        ));
+    }
     lines.extend(status.panel.iter().map(|panel| format!("panel     {}", list(panel))));
     if !diagnosis.missing.is_empty() {
         lines.push(format!("missing   {}", list(&diagnosis.missing)));

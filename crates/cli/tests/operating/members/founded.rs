@@ -227,43 +227,45 @@ fn a_newcomer_is_set_up_although_the_network_has_stalled_without_it() {
     folder.run("member join --dir validator-3").done();
 }
 
-#[test]
-fn a_withdrawn_client_stays_out_after_a_loss() {
-    let net = &mut found();
-    let restart = |net: &mut Net, from: &str, to: &str| {
-        let running = net.processes.running();
-        net.processes.kill_all();
-        for [from, to] in running.iter().map(|its| [from, to].map(|name| format!("validator-{its}/{name}"))) {
-            fs::remove_dir_all(net.folder.path(&to)).ok();
-            crate::given_up::copy(&net.folder, &from, &to);
-        }
-        running.into_iter().for_each(|validator| net.processes.start(validator).unwrap());
-    };
-    let is_admitted = |net: &Net| {
-        net.folder.run("status --net guest --validator 0 --timeout 2").json["validators"].is_array()
-    };
-    let post = |net: &Net, guest| {
-        run(
-            &net.folder,
-            1,
-            &format!(
-                "member post --client-certificates HOME/client/client.pem {guest} --key HOME/operator.key"
-            ),
-        )
-        .done()
-    };
+/// Copies a folder of each validator while all are stopped.
+fn restart(net: &mut Net, from: &str, to: &str) {
+    let running = [0, 1, 2].map(ValidatorId);
+    net.processes.kill_all();
+    for [from, to] in running.iter().map(|its| [from, to].map(|name| format!("validator-{its}/{name}"))) {
+        fs::remove_dir_all(net.folder.path(&to)).ok();
+        crate::given_up::copy(&net.folder, &from, &to);
+    }
+    running.into_iter().for_each(|validator| net.processes.start(validator).unwrap());
+}
+
+fn is_admitted(net: &Net) -> bool {
+    net.folder.run("status --net guest --validator 0 --timeout 2").json["validators"].is_array()
+}
+
+fn post_clients(net: &Net, guest: &str) {
+    post(&net.folder, 1, &format!("--client-certificates HOME/client/client.pem {guest}"));
+}
+
+/// Member 1 withdraws the certificate of a guest, and a loss undoes that. The validators keep all files but the `lost` ones.
+fn undo_a_withdrawal(lost: &[&str]) -> Net {
+    let mut founded = found();
+    let net = &mut founded;
     crate::given_up::copy(&net.folder, "validator-1/client", "guest");
     ["key", "pem"]
         .iter()
         .for_each(|its| fs::remove_file(net.folder.path(format!("guest/client.{its}"))).unwrap());
     net.folder.run("keygen --client-tls guest").done();
-    post(net, "guest/client.pem");
+    post_clients(net, "guest/client.pem");
     eventually(|| is_admitted(net));
     restart(net, "data", "backup");
     await_voters(&net.folder, 0, &[0, 1, 2]);
-    post(net, "");
+    post_clients(net, "");
     eventually(|| !is_admitted(net));
 
+    net.processes.kill_all();
+    for (validator, file) in (0..3).flat_map(|its| lost.iter().map(move |file| (its, file))) {
+        fs::remove_file(net.folder.path(format!("validator-{validator}/{file}"))).ok();
+    }
     restart(net, "backup", "data");
     eventually(|| {
         let status = run(&net.folder, 0, "status").json;
@@ -275,14 +277,52 @@ fn a_withdrawn_client_stays_out_after_a_loss() {
             .done();
     }
     run(&net.folder, 0, "recover submit decision.json").done();
+    founded
+}
+
+fn resume(net: &Net, member: u16) {
+    run(&net.folder, member, "member resume --key HOME/operator.key").done();
+}
+
+#[test]
+fn a_client_that_only_a_suspended_members_record_admits_can_give_orders_but_cannot_read() {
+    let net = &mut undo_a_withdrawal(&["orders", "withdrawn.json"]);
+    let guest = |line: &str| net.folder.run(&format!("{line} --net guest --validator 0"));
+    [0, 2].into_iter().for_each(|member| resume(net, member));
+    eventually(|| guest("block 1").json["error"] == "paused");
+    let key = net.folder.run("keygen --out payer.key").done()["public_key"].take();
+    let operator = "--key validator-1/operator.key";
+    let account =
+        guest(&format!("account open --public-key {} {operator}", key.as_str().unwrap())).done()["account"]
+            .take();
+    guest(&format!("account freeze {account} --name again {operator}")).done();
+    let pay = format!("transfer --from {account} --to {account} --amount 1 --name rent --key payer.key");
+    for line in
+        [&format!("balance {account}"), "block 1", &format!("receipt --from {account} --name rent"), &pay]
+    {
+        guest(line).fails(1, "has been suspended since a loss");
+    }
+    assert_eq!(guest("status").done()["suspended"], serde_json::json!([1]));
+    run(&net.folder, 0, &format!("balance {account} --validator 2")).done();
+
+    post_clients(net, "");
+    resume(net, 1);
+    run(&net.folder, 1, &format!("balance {account} --validator 0")).done();
+    assert!(!is_admitted(net));
+}
+
+#[test]
+fn a_withdrawn_client_stays_out_after_a_loss() {
+    let net = &mut undo_a_withdrawal(&[]);
+    (0..3).for_each(|member| resume(net, member));
     assert!(!is_admitted(net));
 
     // Validator 0 keeps its file as it is now, and later catches up past two posts that end in the list of the backups.
     let file = net.folder.path("validator-0/withdrawn.json");
     let withdrawn = fs::read(&file).unwrap();
     await_voters(&net.folder, 0, &[0, 1, 2]);
-    post(net, "");
-    post(net, "guest/client.pem");
+    post_clients(net, "");
+    post_clients(net, "guest/client.pem");
     eventually(|| is_admitted(net));
     let late = ValidatorId(0);
     net.processes.kill(late);

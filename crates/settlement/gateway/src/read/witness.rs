@@ -8,7 +8,7 @@ use tonic::{Request, Response};
 use super::quotas::Quota;
 use crate::access::Verdict;
 use crate::service::{Service, caller};
-use crate::{Seat, errands};
+use crate::{Seat, errands, restricted};
 
 pub async fn witness(
     service: &Service,
@@ -31,7 +31,12 @@ async fn testimony(
     drop(context.turn(&caller(&request), Quota::Other, 1).await?);
     let other = request.get_ref().validator.filter(|named| *named != u32::from(context.config.me.0));
     // The witness sees only who has passed the question on, and that one may be allowed more than the caller.
-    let require_role = || if is_read { Ok(()) } else { service.require_writer(&request) };
+    let require_role = || {
+        service.require_unrestricted_unless(&request, |its| {
+            call_in(its).is_some_and(|its| restricted::may_ask(&its))
+        })?;
+        if is_read { Ok(()) } else { service.require_writer(&request) }
+    };
     let key = match (&context.sources.seat, other) {
         (Seat::Validator { key, .. }, None) => key,
         (Seat::Validator { .. }, Some(peer)) => {
@@ -54,7 +59,13 @@ async fn testimony(
     witness.testify(service, request).await
 }
 
+fn call_in(request: &WitnessRequest) -> Option<Call> {
+    Question::decode(request.question.clone()).ok()?.call
+}
+
 fn is_read(request: &WitnessRequest) -> bool {
-    let call = Question::decode(request.question.clone()).ok().and_then(|question| question.call);
-    !matches!(call, None | Some(Call::Submit(_) | Call::GetHeightAt(HeightAtRequest { close: true, .. })))
+    !matches!(
+        call_in(request),
+        None | Some(Call::Submit(_) | Call::GetHeightAt(HeightAtRequest { close: true, .. }))
+    )
 }

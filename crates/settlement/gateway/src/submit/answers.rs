@@ -91,9 +91,10 @@ pub(super) fn answer_excluded(
             "other submissions hold lines of this job: read the name's results, and send only the rest",
         ),
         Fate::HistoryUnknown => refusal(Cause::HistoryUnknown, HISTORY_UNKNOWN),
-        Fate::Paused => {
-            refusal(Cause::Paused, "its currency has been paused since a loss, until the issuer resumes it")
-        }
+        Fate::Paused => refusal(
+            Cause::Paused,
+            "its currency has been paused since a loss, until the issuer resumes it, or an account is suspended until its member runs `switchyard member resume`. `status` shows who is suspended",
+        ),
         Fate::Full => refusal(
             Cause::Full,
             "there is no room for its id or its name just now, or it waits for an overdue hold's money, or for members to retire again after a loss",

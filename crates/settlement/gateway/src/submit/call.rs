@@ -19,6 +19,7 @@ use crate::access::{Outcome, Visit};
 use crate::context::Context;
 use crate::limits::*;
 use crate::outlet::{Outlet, Replies};
+use crate::restricted::{RESTRICTED, is_restricted, may_submit};
 use crate::room::Caller;
 use crate::stored::NO_ROOM_FOR_RECEIPT;
 
@@ -53,10 +54,11 @@ async fn serve(
 ) -> Result<(), Status> {
     let shortener = request.metadata().contains_key(SHORT_INCLUSIONS_HEADER).then(Shortener::default);
     let visit = request.extensions().get::<Visit>().expect("only a client opens a stream").clone();
+    let is_restricted = is_restricted(&request);
     let (has_pulses, mut requests) = (request.metadata().contains_key(PULSES_HEADER), request.into_inner());
     let (replies, mut received) = mpsc::unbounded_channel();
-    let mut entrance =
-        Some(Entrance::new(&context, &outlet.caller, Some(context.door.new_stream()), replies));
+    let entrance = Entrance::new(&context, &outlet.caller, Some(context.door.new_stream()), replies);
+    let mut entrance = Some(Entrance { is_restricted, ..entrance });
     let mut writer = Writer::new(&context, &outlet, visit, shortener);
     if has_pulses {
         writer.pulse().await?;
@@ -106,6 +108,7 @@ struct Entrance<'a> {
     visitor: &'a Visitor,
     stream: StreamId,
     next_number: u64,
+    is_restricted: bool,
     replies: UnboundedSender<Reply>,
 }
 
@@ -117,7 +120,15 @@ impl<'a> Entrance<'a> {
         replies: UnboundedSender<Reply>,
     ) -> Self {
         let visitor = caller.visitor.get_or_init(|| context.door.new_visitor());
-        Self { context, caller, visitor, stream: stream.unwrap_or(visitor.calls), next_number: 0, replies }
+        Self {
+            context,
+            caller,
+            visitor,
+            stream: stream.unwrap_or(visitor.calls),
+            next_number: 0,
+            is_restricted: false,
+            replies,
+        }
     }
 
     fn admit(&mut self, submissions: Vec<Bytes>) {
@@ -157,6 +168,9 @@ impl<'a> Entrance<'a> {
             return Err(
                 context.refusal(Cause::Malformed, format!("{bytes} bytes are too few for a submission"))
             );
+        }
+        if self.is_restricted && !may_submit(&submission) {
+            return Err(context.refusal(Cause::Paused, RESTRICTED));
         }
         let admission = admission.ok_or_else(|| context.refusal(Cause::Behind, BEHIND))?;
         let held = admission.reserve(bytes).ok_or_else(|| context.refusal(Cause::Busy, BUSY))?;

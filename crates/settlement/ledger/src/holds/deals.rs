@@ -34,7 +34,7 @@ impl State {
             sums[usize::from(holder.currency.0)] += party.net;
         }
         require(sums[..self.currencies.len()].iter().all(|sum| *sum == 0), Outcome::Unbalanced)?;
-        holders.iter().try_for_each(|holder| self.check_running(holder.currency))
+        holders.iter().try_for_each(|holder| self.check_running(*holder))
     }
 
     fn with_member(&self, account: AccountId) -> (AccountId, ValidatorId) {
@@ -75,7 +75,9 @@ impl State {
 
     /// A deal that nobody has joined gets a record too, since the canceller's own join may still be on its way.
     pub fn cancel_deal(&mut self, id: &DealId, deal: &Deal, party: AccountId, occasion: Occasion) -> Verdict {
-        let found = match self.open_deal(id, deal, occasion.stamp.time)? {
+        let found = self.open_deal(id, deal, occasion.stamp.time)?;
+        self.check_resumed(party)?;
+        let found = match found {
             Some(found) => found,
             None => {
                 let record = (id, deal.until, unjoined(deal));

@@ -51,8 +51,8 @@ impl State {
         until: Timestamp,
         occasion: Occasion,
     ) -> Verdict {
-        let HolderCell { member, currency, .. } = self.check_parties(transfer)?;
-        self.check_running(currency)?;
+        let holder @ HolderCell { member, .. } = self.check_parties(transfer)?;
+        self.check_running(holder)?;
         self.check_funds(transfer)?;
         require(self.holds.find(id).is_none(), Outcome::DuplicateHold)?;
         let &Transfer { from: payer, to: payee, amount, .. } = transfer;
@@ -113,13 +113,15 @@ impl State {
 
     pub fn accept_hold(&mut self, id: &HoldId, line: &Line, held: u64, stamp: Stamp) -> Verdict {
         let (found, transfer) = (self.open_hold(id, line, held, stamp.time)?, &line.transfer);
-        self.check_running(self.check_parties(transfer)?.currency)?;
+        self.check_running(self.check_parties(transfer)?)?;
+        self.check_resumed(transfer.to)?;
         self.end_hold(&found, HoldState::Accepted { amount: transfer.amount }, stamp.height);
         Ok(Outcome::Settled)
     }
 
     pub fn reject_hold(&mut self, id: &HoldId, line: &Line, reason: [u8; 4], stamp: Stamp) -> Verdict {
         let found = self.open_hold(id, line, line.transfer.amount, stamp.time)?;
+        self.check_resumed(line.transfer.to)?;
         self.end_hold(&found, HoldState::Rejected { reason }, stamp.height);
         Ok(Outcome::Released)
     }

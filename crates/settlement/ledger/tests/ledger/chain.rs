@@ -223,9 +223,20 @@ impl Chain {
         self.execute_proposal(Decision { accepts_loss: true, undone, ..decision }.proposal(), Vec::new())
     }
 
+    /// Every member then resumes.
     pub fn accept_loss(&mut self, next_account: u32) {
         self.execute_loss(next_account);
         self.commit(1);
+        self.resume_members();
+    }
+
+    /// By their founding keys.
+    pub fn resume_members(&mut self) {
+        let suspended = self.ledger.roster().keepers(self.ledger.certified().suspended());
+        let orders = Vec::from_iter(suspended.iter().map(|member| self.order(member.0, MemberOrder::RESUME)));
+        if !orders.is_empty() {
+            self.settle(&orders);
+        }
     }
 
     pub fn order(&mut self, member: u16, order: MemberOrder) -> Submission {

@@ -23,6 +23,7 @@ mod random_runs;
 mod receipts;
 mod shares;
 mod snapshots;
+mod suspension;
 mod version_4;
 mod versions;
 mod workload;

@@ -180,9 +180,44 @@ fn money_that_is_held_for_a_frozen_leaver_goes_back() {
     assert_eq!(chain.position(0), (0, 0));
 }
 
+fn pilot(version: u32) -> Chain {
+    Chain::of(Genesis { version, protocol: "raft".into(), model: FaultModel::Crash, ..genesis(4) })
+}
+
+#[test]
+fn from_version_5_on_a_pilot_hands_a_seat_over_but_neither_admits_nor_retires() {
+    for (version, outcome) in [(4, Settled), (5, UnsuitableProtocol)] {
+        assert_eq!(submit(&mut pilot(version), |chain| admit(chain, 4, "elm")), outcome);
+        assert_eq!(submit(&mut pilot(version), |chain| retire(chain, 3, Some(0))), outcome);
+    }
+    let mut chain = pilot(5);
+    let change = OperatorChange { number: 0, member: ValidatorId(3), key: key(9) };
+    assert_eq!(chain.obey(0, MemberOrder::ChangeOperator(chain.approved(change, 3))), Settled);
+    assert_eq!(end_epoch(&mut chain).operators[3], key(9));
+}
+
+#[test]
+fn the_accounts_of_a_suspended_leaver_wait_until_their_keeper_resumes_anew() {
+    for successor in [Some(0), None] {
+        let mut chain = Chain::new(4);
+        chain.execute_loss(0);
+        chain.commit(1);
+        assert_eq!([0, 1, 2].map(|member| chain.obey(member, MemberOrder::RESUME)), [Settled; 3]);
+        carry(&mut chain, |chain| retire(chain, 3, successor));
+        if successor.is_none() {
+            assert!(chain.ledger.certified().suspended().is_empty());
+            assert_eq!(chain.run(transfer(3, 1, 1).into()), Frozen);
+            carry(&mut chain, |chain| retire(chain, 3, Some(0)));
+        }
+        assert_eq!([0, 3].map(|payer| chain.run(transfer(payer, 1, 1).into())), [Settled, Paused]);
+        assert_eq!([1, 0].map(|member| chain.obey(member, MemberOrder::RESUME)), [Lapsed, Settled]);
+        assert_eq!(chain.run(transfer(3, 1, 1).into()), Settled);
+    }
+}
+
 #[test]
 fn members_never_change_together_with_a_switch_out_of_raft() {
-    let mut chain = Chain::of(Genesis { protocol: "raft".into(), model: FaultModel::Crash, ..genesis(4) });
+    let mut chain = pilot(4);
     let schedule = |chain: &mut Chain| {
         let motion = chain.motion(Motion { number: 1, switch: switch("pbft", 99), cancel: false }, 3);
         chain.outcome(&motion)
@@ -387,6 +422,7 @@ fn a_leaver_has_no_say_between_a_loss_and_its_new_retirement() {
         end_epoch(&mut chain);
     }
     assert_eq!(chain.ledger.account(account), Some(Account { frozen: true, ..before }));
+    chain.resume_members();
     let payment = chain.pay(0, 1, 1);
     assert_eq!(chain.settle(&[payment]).fates, [Fate::Included]);
 }

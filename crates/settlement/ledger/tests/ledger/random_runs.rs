@@ -87,7 +87,10 @@ impl Run {
 
     fn execute(&mut self) {
         let mut model = self.models.last().unwrap().clone();
-        let batches = self.workload.batches(&mut self.chain, &model);
+        let mut batches = self.workload.batches(&mut self.chain, &model);
+        // One member resumes in each proposal, so the workload meets every stage of a suspension.
+        let next = model.bank.suspended.iter().next();
+        batches.extend(next.map(|member| vec![self.chain.order(member.0, MemberOrder::RESUME)]));
         let step = self.chain.execute(&batches.iter().map(Vec::as_slice).collect::<Vec<_>>());
         let Execution { fates, outcomes, trees, .. } = &*step.execution;
         assert_eq!(Expected::of(&step.execution), model.execute(&step.proposal, &step.batches));

@@ -62,6 +62,7 @@ pub struct Books<'a> {
     /// Only those that some entry has named.
     accounts: HashMap<AccountId, Changes<Holding>>,
     currencies: Changes<Vec<Currency>>,
+    suspension: Changes<(ValidatorSet, bool)>,
     /// By the lowest account that has the key.
     fences: HashMap<u32, Changes<u64>>,
     /// For each actor and label, the job and the offset that its next submission must have.
@@ -78,7 +79,9 @@ impl<'a> Books<'a> {
     ) -> Self {
         let (entries, operations, accounts, fences, names) = Default::default();
         let currencies = Changes::new(model.currencies.clone());
-        let mut books = Self { test, model, entries, operations, accounts, currencies, fences, names };
+        let suspension = Changes::new(model.suspension());
+        let mut books =
+            Self { test, model, entries, operations, accounts, currencies, suspension, fences, names };
         for Sighting { block: Block { header, entries }, .. } in chain.blocks {
             for entry in entries {
                 books.admit(header, entry, findings);
@@ -89,6 +92,7 @@ impl<'a> Books<'a> {
                 books.keep_freezes(record, header.height);
             }
             books.currencies.set(header.height, &books.model.currencies);
+            books.suspension.set(header.height, &books.model.suspension());
             if header.height.0.is_multiple_of(RELEASE_BLOCKS_MAX)
                 && let Some(earlier) = chain.block(Height(header.height.0.saturating_sub(RELEASE_BLOCKS_MAX)))
             {
@@ -134,6 +138,14 @@ impl<'a> Books<'a> {
 
     pub fn currencies_since(&self, height: Height) -> impl Iterator<Item = &Vec<Currency>> {
         self.currencies.since(height).iter().map(|(_, currencies)| currencies)
+    }
+
+    pub fn is_suspended(&self, account: AccountId, height: Height) -> bool {
+        self.suspension.at(height).0.contains(self.model.accounts.member_of(account))
+    }
+
+    pub fn are_issuers_suspended(&self, height: Height) -> bool {
+        self.suspension.at(height).1
     }
 
     pub fn fence(&self, account: AccountId, height: Height) -> u64 {

@@ -60,7 +60,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
 }
 
 /// Whether enough validators have refused it for now, and the replay bears that out for the time at which the call began.
-/// A loss pauses currencies, and can undo the raise of a fence that a call signs.
+/// A loss pauses currencies, suspends accounts, and can undo the raise of a fence that a call signs.
 fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &str) -> bool {
     let is_paused = |account| {
         let (holding, currencies) =
@@ -72,7 +72,19 @@ fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &s
         let named = rest.split(' ').next().and_then(|number| number.parse().ok()).map(AccountId);
         return named.is_some_and(|account| call.payers.contains(&account) && is_paused(account));
     }
+    let is_suspended = |account| case.books.is_suspended(account, *floor);
+    if let Some((_, rest)) = message.split_once("paused: account ") {
+        return rest
+            .split(' ')
+            .next()
+            .and_then(|number| number.parse().ok())
+            .map(AccountId)
+            .is_some_and(is_suspended);
+    }
     let is_stopped = |line: LineRef| match line.detail.operation {
+        _ if is_suspended(line.actor()) => true,
+        Operation::Accept { .. } | Operation::Join(_) if line.accounts().any(is_suspended) => true,
+        Operation::Issue | Operation::Redeem => case.books.are_issuers_suspended(*floor),
         Operation::Pay | Operation::Hold { .. } | Operation::Accept { .. } => is_paused(line.actor()),
         Operation::Join(_) => line.accounts().any(is_paused),
         _ => false,

@@ -56,6 +56,7 @@ impl Stage {
         }
         self.command(&format!("submit {file}"))?;
         let frozen = self.freezes_kept_by(&file)?;
+        self.resume_members()?;
 
         let client = &self.scene.client;
         self.runtime.block_on(client.latest_header())?;
@@ -75,6 +76,17 @@ impl Stage {
             *tip = base;
         }
         Ok(kept)
+    }
+
+    fn resume_members(&self) -> Result<()> {
+        let client = &self.scene.client;
+        let test = client.network().genesis.test.context("a drill runs a test network")?;
+        self.runtime.block_on(async {
+            let resume =
+                async |member| client.resume_member(&test.key(TestKey::Operator(member)), member).await;
+            futures_util::future::try_join_all(client.suspended_members().await?.iter().map(resume)).await?;
+            Ok(())
+        })
     }
 
     fn freezes_kept_by(&self, file: &str) -> Result<Vec<AccountId>> {

@@ -145,6 +145,7 @@ fn a_call_that_is_told_of_a_pause_that_has_ended() {
         (Failure::Unknown, "paused: It can still settle"),
         (Failure::Unsent, "paused: the currency of account 0 has been paused"),
         (Failure::Refused, "paused: the currency of account 0 has been paused"),
+        (Failure::Unsent, "paused: account 0 has been suspended"),
     ] {
         breaks(Promise::Progress, "paused", |record| {
             let has_answered =

@@ -59,7 +59,7 @@ impl Accounts {
         self.stored(account).map(|holding| Holding { frozen: holding.frozen || is_orphan, ..holding })
     }
 
-    fn member_of(&self, account: AccountId) -> ValidatorId {
+    pub fn member_of(&self, account: AccountId) -> ValidatorId {
         match self.opened.get(self.opened.partition_point(|(run, _)| run.end <= account)) {
             _ if account.0 < self.test.accounts => ValidatorId((account.0 % self.members) as u16),
             Some((run, member)) if run.contains(&account) => *member,

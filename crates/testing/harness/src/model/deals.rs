@@ -74,6 +74,7 @@ impl Model {
     pub(super) fn cancel(&mut self, step: Step, deal: &Deal) -> Ruling {
         self.check_open(step, deal)?;
         deal.party(step.transfer.from).ok_or(Outcome::UnknownAccount)?;
+        self.check_resumed(step.transfer.from)?;
         if !self.deals.contains_key(&step.id) {
             self.check_room(step, deal.until)?;
         }
@@ -123,6 +124,7 @@ impl Model {
             *sums.entry(account.currency).or_default() += party.net;
         }
         refuse_if(sums.values().any(|sum| *sum != 0), Outcome::Unbalanced)?;
-        refuse_if(accounts.iter().any(|account| self.currency_of(*account).paused), Outcome::Paused)
+        refuse_if(accounts.iter().any(|account| self.currency_of(*account).paused), Outcome::Paused)?;
+        deal.parties.iter().try_for_each(|party| self.check_resumed(party.account))
     }
 }

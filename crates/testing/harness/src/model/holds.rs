@@ -40,6 +40,7 @@ impl Model {
         refuse_if(amount == 0, Outcome::ZeroAmount)?;
         refuse_if(payer.frozen || payee.frozen, Outcome::Frozen)?;
         refuse_if(self.currency_of(payer).paused, Outcome::Paused)?;
+        self.check_resumed(from).and(self.check_resumed(to))?;
         // No block may include such a line at all.
         refuse_if(amount > held, Outcome::InsufficientFunds)?;
         self.end_hold(step, HoldState::Accepted { amount });
@@ -51,6 +52,7 @@ impl Model {
             step.block.time > self.open_hold(step, step.transfer.amount)?.until,
             Outcome::DeadlinePassed,
         )?;
+        self.check_resumed(step.transfer.to)?;
         self.end_hold(step, HoldState::Rejected { reason });
         Ok(Outcome::Released)
     }

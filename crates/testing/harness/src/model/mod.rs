@@ -62,6 +62,10 @@ pub struct Model {
     pub deals: HashMap<DealId, DealProgress>,
     /// It does not know all the holds and deals that have ended, since it began after the genesis or has forgotten some.
     has_gaps: bool,
+    /// The members whose accounts a loss has suspended.
+    suspended: ValidatorSet,
+    /// Issuers wait while more members than this are suspended.
+    suspended_max: usize,
 }
 
 /// One line that is being run.
@@ -104,7 +108,15 @@ impl Model {
     /// A network as it stands after some later block, at which the holds, deals and shares in `open` are open.
     pub fn resumed(accounts: Accounts, currencies: Vec<Currency>, open: &[HoldRecord]) -> Self {
         let holds = open.iter().filter_map(|record| Some((record.id, Hold::of(*record)?))).collect();
-        Self { accounts, currencies, holds, deals: deals::under_way(open), has_gaps: true }
+        Self {
+            accounts,
+            currencies,
+            holds,
+            deals: deals::under_way(open),
+            has_gaps: true,
+            suspended: ValidatorSet::default(),
+            suspended_max: usize::MAX,
+        }
     }
 
     /// Runs an entry of `block`, and fills `outcomes` with what it must have. A member's order is taken as it is found.
@@ -128,6 +140,11 @@ impl Model {
             Action::Account { account, order: AccountOrder::ResumeCurrency } => {
                 outcomes.push(self.resume(*account).unwrap_or_else(|cause| cause))
             }
+            Action::Member { member, order } if *order == MemberOrder::RESUME => {
+                let was_suspended = self.suspended.contains(*member);
+                self.suspended.remove(*member);
+                outcomes.push(if was_suspended { Outcome::Settled } else { found(0) });
+            }
             Action::Member { member, order } => {
                 self.accounts
                     .opened
@@ -138,12 +155,17 @@ impl Model {
         }
     }
 
-    /// Call it after the entries of `block`. A block that accepts a loss retires numbers and pauses currencies.
+    /// Call it after the entries of `block`. A block that accepts a loss retires numbers, pauses currencies and
+    /// suspends the members.
     pub fn end_block(&mut self, block: &Header) {
         self.accounts.frozen_members = block.roster().frozen;
+        self.suspended = block.suspended();
         let Some(loss) = block.next_epoch.as_ref().and_then(|next| next.recovery()?.loss) else { return };
         if block.next_epoch.as_ref().is_some_and(|next| next.version >= FormatVersion::V4) {
             self.deals.values_mut().for_each(|deal| deal.has_lapsed = true);
+        }
+        if let Some(members) = block.next_epoch.as_ref().map(|next| next.committee()) {
+            self.suspended_max = members.size() - members.quorum(FaultModel::Byzantine);
         }
         let retired = Holding { frozen: true, ..Holding::default() };
         self.accounts.extend_to(loss.next_account, retired);
@@ -193,12 +215,28 @@ impl Model {
         &mut self.currencies[usize::from(account.currency.0)]
     }
 
+    fn check_resumed(&self, account: AccountId) -> Result<(), Outcome> {
+        let is_suspended =
+            !self.suspended.is_empty() && self.suspended.contains(self.accounts.member_of(account));
+        refuse_if(is_suspended, Outcome::Paused)
+    }
+
+    /// The members whose accounts are suspended, and whether all issuers are.
+    pub fn suspension(&self) -> (ValidatorSet, bool) {
+        (self.suspended, self.suspended.len() > self.suspended_max)
+    }
+
+    fn check_issuer_resumed(&self, issuer: AccountId) -> Result<(), Outcome> {
+        self.check_resumed(issuer).and(refuse_if(self.suspension().1, Outcome::Paused))
+    }
+
     fn check_payment(&mut self, &Transfer { from, to, amount, .. }: &Transfer) -> Result<(), Outcome> {
         let (payer, payee) = (self.account(from)?, self.account(to)?);
         refuse_if(amount == 0, Outcome::ZeroAmount)?;
         refuse_if(payer.frozen || payee.frozen, Outcome::Frozen)?;
         refuse_if(payer.currency != payee.currency, Outcome::WrongCurrency)?;
         refuse_if(self.currency_of(payer).paused, Outcome::Paused)?;
+        self.check_resumed(from)?;
         refuse_if(payer.balance < amount, Outcome::InsufficientFunds)
     }
 
@@ -219,6 +257,7 @@ impl Model {
         refuse_if(amount == 0, Outcome::ZeroAmount)?;
         refuse_if(issuer.frozen || payee.frozen, Outcome::Frozen)?;
         refuse_if(issuer.currency != payee.currency, Outcome::WrongCurrency)?;
+        self.check_issuer_resumed(from)?;
         let supply = &mut self.currency_of(issuer).supply;
         *supply = supply.checked_add(amount).ok_or(Outcome::SupplyFull)?;
         self.account_mut(to).balance += amount;
@@ -229,6 +268,7 @@ impl Model {
         let issuer = self.issuer(from)?;
         refuse_if(amount == 0, Outcome::ZeroAmount)?;
         refuse_if(issuer.frozen, Outcome::Frozen)?;
+        self.check_issuer_resumed(from)?;
         refuse_if(issuer.balance < amount, Outcome::InsufficientFunds)?;
         self.currency_of(issuer).supply -= amount;
         self.account_mut(from).balance -= amount;
@@ -238,6 +278,7 @@ impl Model {
     fn resume(&mut self, account: AccountId) -> Ruling {
         let issuer = self.issuer(account)?;
         refuse_if(issuer.frozen, Outcome::Frozen)?;
+        self.check_issuer_resumed(account)?;
         self.currency_of(issuer).paused = false;
         Ok(Outcome::Settled)
     }

@@ -84,6 +84,7 @@ impl Books {
                 }
             }
         }
+        self.money.suspended = block.header.suspended();
         self.funds.push(self.money.accounts.clone());
         Ok(())
     }

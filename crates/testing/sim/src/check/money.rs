@@ -1,6 +1,7 @@
 //! What each line must do to the money, by the rules of `crates/settlement/ledger/README.md` for one currency and no frozen account.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use switchyard_types::*;
 
@@ -16,6 +17,9 @@ pub(super) struct Money {
     /// The open ones, with their deadlines.
     pub holds: BTreeMap<HoldId, (Transfer, Timestamp)>,
     deals: BTreeMap<DealId, Joined>,
+    /// Each account's member.
+    members: Rc<[ValidatorId]>,
+    pub suspended: ValidatorSet,
 }
 
 #[derive(Clone)]
@@ -43,11 +47,18 @@ impl Money {
             accounts: accounts.iter().map(Funds::of).collect(),
             holds: BTreeMap::new(),
             deals: BTreeMap::new(),
+            members: accounts.iter().map(|account| account.member).collect(),
+            suspended: ValidatorSet::default(),
         }
     }
 
     /// Runs a submission in a block of this `time`. Returns each line's outcome, or none for a refusal.
     pub fn run(&mut self, content: &Content, time: Timestamp) -> Vec<Option<Outcome>> {
+        if let Action::Member { member, order } = &content.action
+            && *order == MemberOrder::RESUME
+        {
+            self.suspended.remove(*member);
+        }
         let (mut outcomes, mut group) = (Vec::new(), None);
         for (line, id) in content.lines().zip(content.record_ids()) {
             if line.detail.linked && group.is_none() {
@@ -72,7 +83,15 @@ impl Money {
             let (hold, until) = self.holds.get(&id?)?;
             ((hold.from, hold.to, hold.amount) == (from, to, held)).then_some(*until)
         };
+        let is_suspended =
+            |id: AccountId| self.members.get(id.0 as usize).is_some_and(|its| self.suspended.contains(*its));
         match line.detail.operation {
+            Operation::Accept { .. } | Operation::Join(_) if line.accounts().any(is_suspended) => None,
+            ref operation
+                if !matches!(operation, Operation::Release { .. }) && is_suspended(line.actor()) =>
+            {
+                None
+            }
             Operation::Pay if can_pay => Some(self.pay(from, to, amount)),
             Operation::Hold { until } if can_pay && time <= until => {
                 self.holds.insert(id?, (line.transfer.clone(), until));

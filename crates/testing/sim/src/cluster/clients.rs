@@ -10,6 +10,7 @@ use switchyard_types::*;
 use super::{ACCOUNTS, Cluster, Event, MachineId, OPENING_BALANCE, protocol};
 use crate::{Detail, Violation};
 
+const RESUME_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const TURN: Duration = Duration::from_millis(10);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// Of the background load: submissions so large that two in one proposal make two blocks.
@@ -83,6 +84,7 @@ impl Cluster {
     #[track_caller]
     pub fn settle(&mut self, machine: MachineId, everywhere: &[MachineId], limit: Duration) -> Submission {
         let end = self.now() + limit;
+        self.resume_members(machine, limit);
         let transfers = 1 + self.dice.below(3);
         let payment = self.payment(transfers);
         let committed =
@@ -102,6 +104,22 @@ impl Cluster {
             if !self.take_refusal(&payment) {
                 return payment;
             }
+        }
+    }
+
+    /// Ends the suspension after a loss, if there is one, by orders to `machine`.
+    #[track_caller]
+    pub fn resume_members(&mut self, machine: MachineId, limit: Duration) {
+        let (members, end) = (self.epoch().committee(), self.now() + limit);
+        while let waiting @ [_, ..] =
+            &Vec::from_iter(self.newest().suspended().iter().filter(|its| members.has(*its)))[..]
+        {
+            assert!(self.now() < end, "stalled: expected that {waiting:?} resume within {limit:?}\n{self}");
+            for member in waiting {
+                let order = self.order(member.index(), MemberOrder::RESUME);
+                self.submit(machine, &order);
+            }
+            self.run_until(RESUME_AGAIN_AFTER, |cluster| cluster.newest().suspended().is_empty());
         }
     }
 

@@ -20,7 +20,8 @@ impl Findings {
 
     /// Only version 4 keeps anything, and a loss never activates it. A motion must have, on the kept chain or a lost one.
     pub(super) fn with_salvage(&self, undone: Undone, base: Frontier) -> Undone {
-        let (version, salvage) = (undone.version.max(Some(self.signers.version)), self.salvage(base));
+        let (version, mut salvage) = (undone.version.max(Some(self.signers.version)), self.salvage(base));
+        salvage.orders.retain(|(_, order)| Some(order.version()) <= version);
         let keeps = version >= Some(FormatVersion::V4) && !salvage.is_empty();
         if keeps { Undone { version, salvage, ..undone } } else { undone }
     }
@@ -34,7 +35,11 @@ impl Findings {
         let mut salvage = Salvage { adopts_base, ..Salvage::default() };
         self.keep_seats_of(self.newest_lost().unwrap_or(&self.epochs), base, &mut salvage);
         let room = |salvage: &Salvage| SALVAGE_BYTES_MAX.saturating_sub(encode(salvage).len());
-        salvage.orders = kept::fit(&self.lost_orders(), room(&salvage));
+        // Dismissals are few, and a false one gives nobody authority.
+        let is_dismissal = |(_, its): &(_, StandingOrder)| matches!(its, StandingOrder::Dismiss { .. });
+        salvage.orders = self.last_words(true).into_iter().filter(is_dismissal).collect();
+        let others = Vec::from_iter(self.lost_orders().into_iter().filter(|its| !is_dismissal(its)));
+        salvage.orders.extend(kept::fit(&others, room(&salvage)));
         // A false freeze gives nobody authority. These come last, so that they crowd nothing out.
         let doubted = self.doubted_orders();
         let freezes = doubted.iter().filter_map(kept::freeze_for).map(|(_, freeze)| freeze);
@@ -232,7 +237,10 @@ impl Findings {
                             orders.remove(&OrderSubject::Freeze(account));
                             continue;
                         }
-                        _ => continue,
+                        _ => match proof.dismissal() {
+                            Some(dismissal) => dismissal,
+                            None => continue,
+                        },
                     };
                     vec![(member, order)]
                 }
@@ -242,6 +250,13 @@ impl Findings {
                     StandingOrder::Post(its) => records.entry(member).or_default().update(its),
                     StandingOrder::Freeze { account } => {
                         _ = orders.insert(OrderSubject::Freeze(account), (member, order))
+                    }
+                    StandingOrder::Dismiss { currency, successor } => {
+                        let (_, kept) =
+                            orders.entry(OrderSubject::Issuer(currency)).or_insert((member, order));
+                        if let StandingOrder::Dismiss { successor: latest, .. } = kept {
+                            *latest = successor.max(*latest);
+                        }
                     }
                     StandingOrder::Rekey { account, .. } => {
                         _ = orders.insert(OrderSubject::Key(account), (member, order))

@@ -19,6 +19,7 @@ pub struct Bank {
     pub forgotten: BTreeMap<Digest, HoldRecord>,
     /// The deals that had a record at the last loss.
     pub stale: Vec<HoldRecord>,
+    pub suspended: ValidatorSet,
     capacity: Capacity,
     height: Height,
     now: u64,
@@ -42,6 +43,7 @@ impl Bank {
         let (fences, records, forgotten, height, now) = Default::default();
         Self {
             stale: Vec::new(),
+            suspended: ValidatorSet::default(),
             accounts: genesis.accounts.clone(),
             currencies,
             fences,
@@ -55,6 +57,15 @@ impl Bank {
 
     pub fn account(&mut self, id: AccountId) -> &mut Account {
         &mut self.accounts[id.0 as usize]
+    }
+
+    pub fn is_suspended(&self, id: AccountId) -> bool {
+        self.accounts.get(id.0 as usize).is_some_and(|account| self.suspended.contains(account.member))
+    }
+
+    /// Three of the four members are a quorum.
+    pub fn must_wait_as_issuer(&self, id: AccountId) -> bool {
+        self.is_suspended(id) || self.suspended.len() > 1
     }
 
     fn currency_of(&mut self, id: AccountId) -> &mut Currency {
@@ -92,6 +103,7 @@ impl Bank {
             AccountOrder::ResumeCurrency => {
                 unless(self.currency_of(id).issuer != Some(id), NotIssuer)?;
                 unless(frozen, Frozen)?;
+                unless(self.must_wait_as_issuer(id), Paused)?;
                 self.currency_of(id).paused = false;
             }
         }
@@ -122,7 +134,7 @@ impl Bank {
         match line.detail.operation {
             Operation::Pay => {
                 self.check_parties(from, to, amount)?;
-                unless(self.currency_of(from).paused, Paused)?;
+                unless(self.currency_of(from).paused || self.is_suspended(from), Paused)?;
                 unless(is_short, InsufficientFunds)?;
                 self.account(from).balance -= amount;
                 self.account(to).balance += amount;
@@ -130,7 +142,7 @@ impl Bank {
             Operation::Hold { until } => {
                 let id = hold_id(content.terms.generation.unwrap(), from, content.id, number);
                 self.check_parties(from, to, amount)?;
-                unless(self.currency_of(from).paused, Paused)?;
+                unless(self.currency_of(from).paused || self.is_suspended(from), Paused)?;
                 unless(is_short, InsufficientFunds)?;
                 unless(self.records.contains_key(&id), DuplicateHold)?;
                 let kind = HoldKind::Hold { payer: from, payee: to, amount, state: HoldState::Open };
@@ -141,19 +153,22 @@ impl Bank {
             Operation::Accept { hold, held } => {
                 self.check_open(&hold, (from, to, held))?;
                 self.check_parties(from, to, amount)?;
-                unless(self.currency_of(from).paused, Paused)?;
+                unless(self.currency_of(from).paused || self.is_suspended(from), Paused)?;
+                unless(self.is_suspended(to), Paused)?;
                 self.end_hold(&hold, HoldState::Accepted { amount });
                 self.account(from).balance -= amount;
                 self.account(to).balance += amount;
             }
             Operation::Reject { hold, reason } => {
                 self.check_open(&hold, (from, to, amount))?;
+                unless(self.is_suspended(to), Paused)?;
                 self.end_hold(&hold, HoldState::Rejected { reason });
                 return Ok(Released);
             }
             Operation::Join(ref deal) => return self.join(deal, from, amount, is_named),
             Operation::Cancel(ref deal) => {
                 let new = self.unrecorded(deal)?;
+                unless(self.is_suspended(from), Paused)?;
                 self.record(new.as_slice(), from, deal.until, is_named)?;
                 self.advance(&deal.id(), 0, DealState::Cancelled, is_named);
                 for party in &deal.parties {
@@ -166,6 +181,7 @@ impl Bank {
             Operation::Issue => {
                 unless(self.currency_of(from).issuer != Some(from), NotIssuer)?;
                 self.check_parties(from, to, amount)?;
+                unless(self.must_wait_as_issuer(from), Paused)?;
                 self.currency_of(from).supply =
                     self.currency_of(from).supply.checked_add(amount).ok_or(SupplyFull)?;
                 self.account(to).balance += amount;
@@ -173,6 +189,7 @@ impl Bank {
             Operation::Redeem => {
                 unless(self.currency_of(from).issuer != Some(from), NotIssuer)?;
                 self.check_parties(from, to, amount)?;
+                unless(self.must_wait_as_issuer(from), Paused)?;
                 unless(is_short, InsufficientFunds)?;
                 self.currency_of(from).supply -= amount;
                 self.account(from).balance -= amount;
@@ -297,6 +314,7 @@ impl Bank {
         unless(parties.iter().any(|its| its.0.frozen), Frozen)?;
         unless(parties.iter().any(|its| sum(its.0.currency) != 0), Unbalanced)?;
         unless(deal.parties.iter().any(|party| self.currency_of(party.account).paused), Paused)?;
+        unless(deal.parties.iter().any(|party| self.is_suspended(party.account)), Paused)?;
         unless(self.account_is_short(account, amount), InsufficientFunds)?;
         if !is_last {
             new.push((share_id(id, account), HoldKind::Share { account, amount }));

@@ -240,6 +240,9 @@ impl Model {
         }
         match proposal.loss() {
             Some(loss) => {
+                if self.epoch.version >= FormatVersion::V5 {
+                    self.bank.suspended = self.epoch.committee().validators().collect();
+                }
                 if self.epoch.version >= FormatVersion::V4 {
                     self.bank.stale = self.bank.records.values().copied().collect();
                 }
@@ -280,6 +283,7 @@ impl Model {
         header.epoch_ending = !self.rejoins.is_empty() || !self.new_keys.is_empty();
         let switch = header.pending_switch.take_if(|switch| switch.height.0 == header.height.0 + 1);
         header.extensions = Extensions::default();
+        header.set_suspended(&self.bank.suspended);
         self.bank.open_records().map(|open| open.until).min().inspect(|due| header.set_due(*due));
         self.ended = switch.is_some()
             || proposal.round.is_decided()
@@ -389,6 +393,9 @@ impl Model {
             _ if content.name.is_some() && content.lines().any(|line| self.is_paused(line)) => {
                 Err(Fate::Paused)
             }
+            _ if content.name.is_some() && content.lines().any(|line| self.is_suspended(line)) => {
+                Err(Fate::Paused)
+            }
             _ if self.is_crowded() && !self.has_turn(content, member) => Err(Fate::Full),
             _ if self.overdue.iter().any(|release| self.awaits_release(content, release.payer)) => {
                 Err(Fate::Full)
@@ -463,6 +470,14 @@ impl Model {
         let mut named = line.accounts().filter(counts).filter_map(|id| self.account(Scope::Account(id)));
         ["pay", "hold", "accept", "join"].contains(&line.detail.operation.name())
             && named.any(|account| self.bank.currencies[usize::from(account.currency.0)].paused)
+    }
+
+    fn is_suspended(&self, line: LineRef) -> bool {
+        match line.detail.operation.name() {
+            "issue" | "redeem" => self.bank.must_wait_as_issuer(line.actor()),
+            "accept" | "join" => line.accounts().any(|id| self.bank.is_suspended(id)),
+            _ => self.bank.is_suspended(line.actor()),
+        }
     }
 
     fn is_crowded(&self) -> bool {
@@ -605,6 +620,10 @@ impl Model {
             Activate(_) => unreachable!("the workload activates no version"),
             ChangeMembers(_) | PostContact(_) => unreachable!("the workload keeps its members"),
             SetCurrency(ref approved) => return Err(self.set_currency(member, approved)?),
+            _ if *order == MemberOrder::RESUME && self.bank.suspended.contains(member) => {
+                self.bank.suspended.remove(member)
+            }
+            _ if *order == MemberOrder::RESUME => return Err(Outcome::Lapsed),
             FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,
             RekeyAccount { account, key } => self.rekey(member, account, key)?,
             RekeyValidator { key, .. }

@@ -1,0 +1,76 @@
+//! What waits for the members after a loss of version 5.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_types::*;
+
+use crate::lines::{Verdict, require};
+use crate::state::State;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Suspension {
+    /// By the member that has opened the accounts. So those of a leaver wait even if their new keeper has resumed its own.
+    members: ValidatorSet,
+    /// No quorum has resumed yet. Any quorum has an honest member that knows of each motion which the loss has undone.
+    awaits_quorum: bool,
+    /// For each currency that a loss has left without an issuer, the last that it had.
+    pub dismissed: BTreeMap<CurrencyId, AccountId>,
+}
+
+impl Suspension {
+    /// Suspends everybody, if the block at `height` is that of a loss which has begun this `epoch`.
+    pub fn begin(&mut self, epoch: &EpochConfig, height: Height) {
+        if epoch.last_suspension() == Some(height) {
+            self.members = (0..epoch.validators.len() as u16).map(ValidatorId).collect();
+            self.awaits_quorum = true;
+        }
+    }
+}
+
+impl State {
+    /// The accounts of a member that has left without a successor are frozen, and suspended only once they have one.
+    #[inline]
+    pub fn is_suspended(&self, holder: HolderCell) -> bool {
+        self.governance.suspension.members.contains(holder.member) && self.has_keeper(holder.member)
+    }
+
+    /// A number that a loss has retired has no accounts, and no keeper either.
+    fn has_keeper(&self, member: ValidatorId) -> bool {
+        self.added.members.roster.keeper(member).is_some_and(|keeper| self.committee().has(keeper))
+    }
+
+    pub fn may_suspend_anybody(&self) -> bool {
+        !self.governance.suspension.members.is_empty()
+    }
+
+    pub fn suspended(&self) -> ValidatorSet {
+        self.governance.suspension.members.iter().filter(|member| self.has_keeper(*member)).collect()
+    }
+
+    pub fn check_resumed(&self, account: AccountId) -> Result<(), Outcome> {
+        require(!self.accounts.holder(account).is_some_and(|its| self.is_suspended(its)), Outcome::Paused)
+    }
+
+    /// An issuer's own member may be the very one that a lost motion has taken the currency from. So issuers wait for a quorum.
+    pub fn are_issuers_suspended(&self) -> bool {
+        let Suspension { members, awaits_quorum, .. } = &self.governance.suspension;
+        *awaits_quorum && {
+            let committee = self.committee();
+            let resumed = committee.validators().filter(|member| !members.contains(*member));
+            resumed.count() < committee.quorum(FaultModel::Byzantine)
+        }
+    }
+
+    pub fn resume_member(&mut self, member: ValidatorId) -> Verdict {
+        let (roster, before) = (&self.added.members.roster, self.governance.suspension.members);
+        require(roster.keepers(before).contains(member), Outcome::Lapsed)?;
+        let stays = |other: &ValidatorId| {
+            roster.keeper(*other).is_none_or(|keeper| keeper != member && self.has_keeper(*other))
+        };
+        let members = before.iter().filter(stays).collect();
+        self.governance_mut().suspension.members = members;
+        self.governance_mut().suspension.awaits_quorum = self.are_issuers_suspended();
+        Ok(Outcome::Settled)
+    }
+}
