@@ -24,6 +24,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
 - [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
 - [A liar with no script](decisions/a-liar-with-no-script.md)
+- [A loss suspends every member's accounts](decisions/suspension-after-a-loss.md)
 - [A message without a copy](decisions/a-message-without-a-copy.md)
 - [A pace for reads](decisions/a-pace-for-reads.md)
 - [A pace that swung](decisions/a-pace-that-swung.md)
@@ -140,6 +141,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Thirty-one mechanisms](decisions/thirty-one-mechanisms.md)
 - [Three limits that no rule removes](decisions/three-limits-that-no-rule-removes.md)
 - [Two kinds of payment file that were guessed at](decisions/ambiguous-payment-files.md)
+- [Version 5 changes no members under `raft`](decisions/no-changes-of-members-under-raft.md)
 - [Votes share packets when no quorum waits for them](decisions/sharing-packets.md)
 - [What a client can make a validator hold or do](decisions/answering-clients.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
