@@ -30,6 +30,8 @@ const TABLES: &str = "
     CREATE INDEX IF NOT EXISTS by_key ON lines (key) WHERE key IS NOT NULL;
     CREATE INDEX IF NOT EXISTS by_tag ON lines (tag) WHERE tag IS NOT NULL;
     CREATE INDEX IF NOT EXISTS by_hold ON lines (hold) WHERE hold IS NOT NULL;
+    DROP INDEX IF EXISTS by_likeness;
+    DROP INDEX IF EXISTS returns_by_likeness;
     CREATE TABLE IF NOT EXISTS unread (base INTEGER NOT NULL, time INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS undone_rejections (key INTEGER NOT NULL, tip INTEGER NOT NULL, payment BLOB NOT NULL);
     CREATE INDEX IF NOT EXISTS rejections_by_key ON undone_rejections (key);
@@ -98,6 +100,11 @@ impl Index {
             return Err(FileError::new(data, format!("it belongs to {found}, so give another --dir")));
         }
         Ok((Self(database.readers()), IndexWriter::new(database, keeping)))
+    }
+
+    /// Fails if anybody else may have written the files.
+    pub fn check_custody(&self) -> Result<()> {
+        Ok(self.0.check_custody()?)
     }
 
     pub fn span(&self) -> Result<Span> {
