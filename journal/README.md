@@ -53,6 +53,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Halving the simulator's time](decisions/simulator-speed.md)
 - [Heavy loads and narrow lines](decisions/heavy-loads.md)
 - [Heirs, doomed panels and gathered batches](decisions/heirs-and-gathered-batches.md)
+- [Holds wait for half of the clocks](decisions/holds-wait-for-half-of-the-clocks.md)
 - [HotStuff's bench travels in the proposals](decisions/hotstuff-leaders.md)
 - [How `bench` checks every answer](decisions/checking-a-benchmark.md)
 - [How `bench` sends and checks the night](decisions/measuring-the-night.md)
