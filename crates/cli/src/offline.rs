@@ -55,8 +55,11 @@ impl Offline {
         Ok(Self { scratch: Scratch::new(genesis.id())?.into(), archive, genesis, checkpoint })
     }
 
-    pub fn pedigree(&self, epoch: EpochNumber) -> Pedigree {
-        Pedigree::new(self.archive.epochs(), self.checkpoint.as_ref(), epoch)
+    /// A `finality` without signatures needs the handoff of the loss that lists its block.
+    pub fn pedigree(&self, finality: &Finality) -> Pedigree {
+        let (epochs, newest) = (self.archive.epochs(), &finality.headers[finality.headers.len() - 1]);
+        let loss = epochs.loss_listing(newest).filter(|_| finality.certificate.signatures.is_empty());
+        Pedigree::new(epochs, self.checkpoint.as_ref(), loss.map_or(newest.epoch, Header::epoch_after))
     }
 
     /// Says what an answer is as of.

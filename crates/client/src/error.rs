@@ -64,8 +64,8 @@ pub enum Error {
     /// Every validator has answered, and too few hold that height.
     #[error("{detail}")]
     Pruned { detail: String },
-    /// A recovery gave up the blocks after `kept_height`, and a follower has read some. Unless `is_certain`, it was
-    /// not told its last block, and so only may have.
+    /// A recovery gave up blocks that a follower has read. Unless `is_certain`, it was not told its last block, and so only
+    /// may have. What it read up to `kept_height` stands, and any later block that stands comes again.
     #[error(
         "a recovery gave up the blocks after block {kept_height}, and {}. Undo what you took from them, and go on from \
          block {} with {kept_block} as the last block",

@@ -67,6 +67,7 @@ mod observers;
 mod offer;
 mod overtime;
 mod pace;
+mod parting;
 mod payment_status;
 mod race;
 mod records;

@@ -9,6 +9,7 @@ use switchyard_types::*;
 use tokio::time::{Instant, timeout};
 
 use crate::bookmark::Landmark;
+use crate::parting::Parting;
 use crate::setback::decode;
 use crate::{Bookmark, Client, Error};
 
@@ -175,52 +176,12 @@ impl Trail {
 
     /// Fails if the chains part at `height` or before.
     pub async fn require_kept(&self, client: &Client, height: Height) -> Result<(), Error> {
-        let (standing, last) = (client.shared.chain.recoveries(), self.last_block().map(|last| last.block));
+        let standing = client.shared.chain.recoveries();
         let Some(parting) = self.parting(&standing) else { return Ok(()) };
-        if height < parting {
-            let Some(last) = last else { return Ok(()) };
-            let is_base = height.next() == parting;
-            if is_base && standing.iter().any(|recovery| recovery.parent == last) {
-                return Ok(());
-            }
-            match client.header(height).await {
-                Ok((header, _)) if [header.parent, header.hash()].contains(&last) => return Ok(()),
-                // It stands all the same if it lies below the blocks that were only sealed.
-                Err(Error::Pruned { .. } | Error::MaybePruned { .. }) if !is_base => {}
-                read => drop(read?),
-            }
-        }
-        let (base, own) = (Height(parting.0 - 1), self.passed().iter().find(|own| own.height == parting));
-        let mut kept = match standing.iter().find(|recovery| recovery.height == parting) {
-            Some(recovery) => (base, recovery.parent),
-            None => (base, client.header(base).await?.0.hash()),
-        };
-        let recoveries = Vec::from_iter(self.passed().iter().copied().take_while(|own| own.height < parting));
-        kept = match own.and_then(|own| own.base) {
-            Some(own_base) if own_base == kept.1 => kept,
-            // The follower's own recovery built on sealed blocks, and nothing that stands shows how many.
-            Some(_) => match standing[..recoveries.len()].last() {
-                Some(shared) => (shared.height, shared.hash()),
-                None => (Height(0), client.network().genesis.header().hash()),
-            },
-            None if last == Some(kept.1) => kept,
-            None => {
-                let sealed = client.only_sealed_up_to(base).await?;
-                let read =
-                    sealed.iter().map(|its| (its.height, its.hash())).find(|(_, its)| last == Some(*its));
-                read.or(sealed.last().map(|lowest| (Height(lowest.height.0 - 1), lowest.parent)))
-                    .unwrap_or(kept)
-            }
-        };
-        let (kept_height, block) = kept;
-        if kept_height >= height {
-            return Ok(());
-        }
-        Err(Error::GivenUp {
-            kept_height,
-            kept_block: Bookmark { block, recoveries },
-            is_certain: last.is_some(),
-        })
+        let parted = Parting::new(client, self.last_block(), &standing, parting);
+        let Some((kept_height, block)) = parted.kept_below(height).await? else { return Ok(()) };
+        let kept_block = Bookmark::new(kept_height, block, &standing);
+        Err(Error::GivenUp { kept_height, kept_block, is_certain: self.last_block().is_some() })
     }
 }
 
@@ -287,7 +248,5 @@ pub(crate) async fn bookmark_of(client: &Client, header: &Header, block: Digest)
         // It may itself be the block of a recovery.
         client.epoch(header.epoch.next()).await?;
     }
-    let standing = client.shared.chain.recoveries();
-    let passed = standing.iter().take_while(|recovery| recovery.height <= header.height);
-    Ok(Bookmark { block, recoveries: passed.map(Landmark::of).collect() })
+    Ok(Bookmark::new(header.height, block, &client.shared.chain.recoveries()))
 }

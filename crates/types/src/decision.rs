@@ -103,12 +103,20 @@ pub struct Undone {
     /// What is not taken back. It counts, and has bytes, only with a `version` from 4 on.
     #[serde(default, skip_serializing_if = "Salvage::is_empty")]
     pub salvage: Salvage,
+    /// The kept blocks whose rivals a lost chain may have certified. It counts, and has bytes, only with a `version` from 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sealed: Option<SealedBlocks>,
 }
 
 impl Undone {
     /// The salvage, if approvals sign it.
     pub fn signed_salvage(&self) -> Option<&Salvage> {
         (self.version >= Some(FormatVersion::V4)).then_some(&self.salvage)
+    }
+
+    /// The list of sealed blocks, if approvals sign it.
+    pub fn signed_sealed(&self) -> Option<&SealedBlocks> {
+        self.sealed.as_ref().filter(|_| self.version >= Some(FormatVersion::V5))
     }
 }
 
@@ -117,7 +125,8 @@ impl BorshSerialize for Undone {
         let numbers = (self.next_account, self.next_member, &self.generations, self.crash_epoch);
         let epoch = (&self.validator_keys, &self.operator_keys, &self.protocol, &self.switch, self.version);
         BorshSerialize::serialize(&(numbers, epoch, &self.member_sets, &self.newcomers), writer)?;
-        write_if(&self.signed_salvage(), writer)
+        write_if(&self.signed_salvage(), writer)?;
+        write_if(&(self.version >= Some(FormatVersion::V5)).then_some(&self.sealed), writer)
     }
 }
 
@@ -129,6 +138,7 @@ impl BorshDeserialize for Undone {
             BorshDeserialize::deserialize_reader(reader)?;
         let (member_sets, newcomers) = BorshDeserialize::deserialize_reader(reader)?;
         let salvage = read_if(version >= Some(FormatVersion::V4), reader)?.unwrap_or_default();
+        let sealed = read_if(version >= Some(FormatVersion::V5), reader)?.unwrap_or_default();
         Ok(Self {
             next_account,
             next_member,
@@ -142,6 +152,7 @@ impl BorshDeserialize for Undone {
             member_sets,
             newcomers,
             salvage,
+            sealed,
         })
     }
 }
@@ -205,6 +216,7 @@ impl Decision {
             supersedes: self.undone.generations.iter().copied().take(SUPERSEDED_MAX).collect(),
             version: self.undone.version,
             salvage: self.undone.signed_salvage().cloned().unwrap_or_default(),
+            sealed: self.undone.signed_sealed().filter(|its| its.ends_with(&self.base)).cloned(),
         })
     }
 

@@ -359,7 +359,13 @@ impl EpochChain {
                 header.next_epoch.as_ref().is_some_and(|next| next.begins_era() || epoch == last.epoch);
             header == last || last.may_follow(height, header.hash()) && time <= last.time && !is_rival
         };
-        let is_displaced = self.sealed.iter().any(|kept| kept.height == height && kept != header);
+        let is_displaced = match self.standing_at(height) {
+            StandingBlock::Only(hash) => hash != header.hash(),
+            StandingBlock::ByAncestry if !self.is_ancestor(header, ancestry) => {
+                return Err(ProofError::OnlySealed { height });
+            }
+            StandingBlock::ByAncestry | StandingBlock::ByCertificate => false,
+        };
         if is_displaced
             || height < self.epochs[index].first_height
             || !self.handoffs.get(index).is_none_or(is_up_to)

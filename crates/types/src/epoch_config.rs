@@ -105,6 +105,7 @@ impl EpochConfig {
             Some(recovery) => self.extensions.set(RECOVERY, encode(recovery)),
             None => self.extensions.remove(RECOVERY),
         }
+        self.set_sealed_blocks(recovery.as_ref().and_then(|its| its.loss.as_ref()?.sealed.as_ref()));
         let goes_on = self.has_signers_of(ended) && recovery.is_none();
         self.era = if goes_on { ended.era } else { self.era_begun(parent) };
         self.generation = self.generation_after(ended);

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::ID_EARLY_MAX;
 use crate::*;
 
-/// Consecutive headers of one epoch, the last of which is sealed.
+/// Consecutive headers of one epoch, the last of which is sealed. If [a loss lists it](EpochChain::loss_listing), the
+/// certificate may have no signatures.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finality {
     pub headers: Vec<Header>,
@@ -70,7 +71,9 @@ impl Finality {
         if !self.headers.is_sorted_by(|a, b| b.parent == a.hash() && b.epoch == a.epoch) {
             return Err(ProofError::BrokenChain);
         }
-        epochs.check_header_by(sealed, &self.certificate, &self.tie.ancestry)?;
+        if !self.certificate.signatures.is_empty() || epochs.loss_listing(sealed).is_none() {
+            epochs.check_header_by(sealed, &self.certificate, &self.tie.ancestry)?;
+        }
         Ok(Verified::new(self))
     }
 

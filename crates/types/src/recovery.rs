@@ -56,6 +56,9 @@ pub struct Loss {
     /// It follows the rest in the proposal's memo, unless it is empty. Headers lack it, since every later receipt holds them.
     #[borsh(skip)]
     pub salvage: Salvage,
+    /// From version 5 on, it ends the memo. The next epoch holds it in [an extension](EpochConfig::sealed_blocks).
+    #[borsh(skip)]
+    pub sealed: Option<SealedBlocks>,
 }
 
 impl Loss {
@@ -66,10 +69,17 @@ impl Loss {
             && self.version >= other.version
             && other.supersedes.iter().all(|its| self.supersedes.contains(its))
             && self.salvage.covers(&other.salvage)
+            && other.sealed.as_ref().is_none_or(|its| {
+                self.salvage.adopts_base || self.sealed.as_ref().is_some_and(|own| own.covers(its))
+            })
     }
 
     pub(crate) fn memo(&self) -> Vec<u8> {
-        if self.salvage.is_empty() { encode(self) } else { encode(&(self, &self.salvage)) }
+        match &self.sealed {
+            Some(sealed) => encode(&(self, &self.salvage, sealed)),
+            None if self.salvage.is_empty() => encode(self),
+            None => encode(&(self, &self.salvage)),
+        }
     }
 
     fn in_memo(mut memo: &[u8]) -> Option<Self> {
@@ -77,7 +87,15 @@ impl Loss {
         match memo {
             [] => Some(loss),
             _ if loss.version < Some(FormatVersion::V4) => None,
-            rest => Some(Self { salvage: borsh::from_slice(rest).ok()?, ..loss }),
+            mut rest => {
+                let salvage = BorshDeserialize::deserialize(&mut rest).ok()?;
+                let sealed = match rest {
+                    [] => None,
+                    _ if loss.version < Some(FormatVersion::V5) => return None,
+                    rest => Some(borsh::from_slice(rest).ok()?),
+                };
+                Some(Self { salvage, sealed, ..loss })
+            }
         }
     }
 }

@@ -38,7 +38,7 @@ impl EpochChain {
 
     /// If this chain, having come to `height`, has left the `standing` one, the highest block that the two can share. That
     /// is an upper bound: a recovery may build on blocks that were only sealed, and this chain may have their rivals. The
-    /// hash of its `newest` block, where that is known, exposes a rival of the recovery's base.
+    /// hash of its `newest` block, where that is known, exposes [such a rival](Self::standing_at).
     ///
     /// None if one of them may be an ancestor of the other. It does not say [which stands](Self::precedence).
     pub fn last_kept_by(&self, standing: &Self, height: Height, newest: Option<Digest>) -> Option<Height> {
@@ -54,9 +54,9 @@ impl EpochChain {
             (None, Some(theirs)) if newest == Some(theirs.hash()) => return None,
             (None, Some(theirs)) => bypass(self, theirs).unwrap_or(theirs.height),
         };
-        let is_rival =
-            |end: &Header| end.height == height.next() && newest.is_some_and(|its| its != end.parent);
-        let parting = if their_end.is_some_and(is_rival) { parting.min(height) } else { parting };
+        let is_rival = |own| matches!(standing.standing_at(height), StandingBlock::Only(its) if its != own);
+        let parting =
+            if their_end.is_some() && newest.is_some_and(is_rival) { parting.min(height) } else { parting };
         (parting <= height).then(|| Height(parting.0.saturating_sub(1)))
     }
 
@@ -150,7 +150,9 @@ impl EpochChain {
         }
         let is_other_end =
             seal.slot.sequence >= certificate.statement.slot.sequence || seal.slot.round.is_decided();
-        !last.may_follow(height, hash) || epoch == last.epoch && is_other_end
+        !last.may_follow(height, hash)
+            || !self.standing_at(height).admits(hash)
+            || epoch == last.epoch && is_other_end
     }
 
     /// Checks that `certificate` makes proposals of `epoch` final on this chain. If they made no block, the `newest` may

@@ -111,6 +111,8 @@ pub enum ProofError {
     UnknownEpoch { epoch: EpochNumber },
     #[error("block {height} does not lie within epoch {epoch}")]
     OutsideEpoch { height: Height, epoch: EpochNumber },
+    #[error("a loss has kept a block {height} that was only sealed, and this may be its rival")]
+    OnlySealed { height: Height },
     #[error("epoch {epoch} had older keys than those of the checkpoint")]
     BeforeCheckpoint { epoch: EpochNumber },
     #[error("it starts from a checkpoint, and needs one that was taken in epoch {epoch} or later")]

@@ -100,6 +100,9 @@ fn unproved(error: ProofError) -> Failure {
             );
             Failure::input("needs_checkpoint", message).with("epoch", epoch)
         }
+        ProofError::OnlySealed { .. } => {
+            invalid(format!("{error}. If it stands, `switchyard receipt --renew` proves that"))
+        }
         ProofError::BeforeCheckpoint { .. } => invalid(format!(
             "{error}. If it is true, `switchyard receipt --renew` proves it without those keys"
         )),

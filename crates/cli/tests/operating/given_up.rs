@@ -560,3 +560,56 @@ fn a_client_that_has_proved_a_chain_that_is_given_up_goes_on_with_the_one_that_s
         );
     }
 }
+
+/// The draft is changed to what it would be if the backups had no certificates for their last two blocks.
+#[test]
+fn a_loss_lists_its_sealed_blocks_for_every_checker_and_follower() {
+    let mut doomed = Doomed::start();
+    let paid = doomed.pay_each(2..5)["height"].clone();
+    doomed.back_up(&paid);
+    doomed.pay(5);
+    let (runtime, certified) = (Runtime::new().unwrap(), number(&paid) - 2);
+    let hash_at = |doomed: &Doomed, height| {
+        runtime.block_on(doomed.client(&runtime).bookmark(Height(height))).unwrap().block()
+    };
+    let hashes = [0, 1, 2].map(|its| hash_at(&doomed, certified + its));
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    let folder = &doomed.net.folder;
+    await_stall_from(folder, &ALL, &paid);
+    folder.run("recover propose decision.json --accept-loss").done();
+    let draft: Value = serde_json::from_str(&folder.read("decision.json")).unwrap();
+    let drafted: SealedBlocks = serde_json::from_value(draft["motion"]["undone"]["sealed"].clone()).unwrap();
+    let later = drafted.blocks().filter(|(height, _)| height.0 > number(&paid)).map(|(_, hash)| hash);
+    let listed = hashes[1..].iter().copied().chain(later).collect();
+    let sealed =
+        SealedBlocks { certified: Height(certified), certified_block: hashes[0], unlisted: 0, listed };
+    let write = |sealed: Value| {
+        let mut draft = draft.clone();
+        draft["motion"]["undone"]["sealed"] = sealed;
+        folder.write("decision.json", &draft.to_string());
+    };
+    let (mut forged, mut cut) = (sealed.clone(), sealed.clone());
+    (forged.listed[0], cut.certified_block) = (Digest([1; 32]), Digest([1; 32]));
+    for list in [json!(forged), json!(cut), Value::Null] {
+        write(list);
+        folder.run("recover show decision.json").fails(1, "misstates");
+    }
+    write(json!(sealed));
+    folder.run("recover show decision.json").done();
+    approve(folder, "recover approve decision.json");
+    folder.run("recover submit decision.json").done();
+
+    let client = doomed.client(&runtime);
+    runtime.block_on(client.latest_header()).unwrap();
+    assert_eq!(client.epochs().standing_at(Height(certified + 1)), StandingBlock::Only(hashes[1]));
+    folder.run("verify r3 --checkpoint decision.checkpoint.json").done();
+    let resume = |block: Digest| {
+        let next = certified + 2;
+        doomed.run(&format!(
+            "credits --account 1 --from-height {next} --last-block {block} --until-height {next}"
+        ))
+    };
+    resume(hashes[1]).done();
+    assert_eq!(resume(Digest([1; 32])).json["kept_height"], certified);
+}

@@ -103,9 +103,13 @@ impl Chain {
 
     /// By a recovery that knows of no other.
     pub fn give_up_from(&mut self, height: Height) {
+        self.give_up_by(height, Recovery::default());
+    }
+
+    fn give_up_by(&mut self, height: Height, recovery: Recovery) {
         let (number, first) = (EpochNumber(2), self.blocks[height.0 as usize - 1].1.header.clone());
         let mut next = EpochConfig { number, ..self.epoch.config.clone() };
-        next.follow_by(&self.epoch.config, &first.parent, Some(Recovery::default()));
+        next.follow_by(&self.epoch.config, &first.parent, Some(recovery));
         let next_epoch = Some(next.into());
         let header = Header { entries: 0, next_epoch, ..first };
         let certificate = self.seal(&header, Round(1 << 63), VALIDATORS).certificate;
@@ -119,6 +123,31 @@ impl Chain {
         self.blocks.truncate(kept.0 as usize);
         self.blocks
             .push((Finality::new(vec![header.clone()], certificate), Block { header, entries: Vec::new() }));
+    }
+
+    /// A loss of version 5 builds on the blocks up to `base`. Those after the `certified` one were only sealed, and those from
+    /// `rivals` on are others than this chain had.
+    pub fn lose(&mut self, certified: usize, rivals: usize, base: usize) {
+        for place in rivals - 1..=base {
+            let parent = self.blocks[place - 1].1.header.hash();
+            let header = &mut self.blocks[place].1.header;
+            (header.parent, header.state_root) = (parent, Digest::ZERO);
+        }
+        let hashes = Vec::from_iter(self.blocks[..base].iter().map(|(_, block)| block.header.hash()));
+        let (certified_block, listed) = (hashes[certified - 1], hashes[certified..].to_vec());
+        let sealed =
+            Some(SealedBlocks { certified: Height(certified as u64), certified_block, unlisted: 0, listed });
+        let (round, sequence, proposal, height, block) = Default::default();
+        let blank = Decision::on(&self.epoch, Frontier { round, sequence, proposal, height, block });
+        let loss = Loss { sealed, ..Decision { accepts_loss: true, ..blank }.loss().unwrap() };
+        self.give_up_by(Height(base as u64 + 1), Recovery { loss: Some(loss) });
+        let Handoff { header, certificate } = self.recovery.clone().unwrap();
+        self.blocks.truncate(base + 1);
+        self.blocks[base].1 = Block { header, entries: Vec::new() };
+        for place in certified..=base {
+            let headers = self.blocks[place..].iter().map(|(_, block)| block.header.clone()).collect();
+            self.blocks[place].0 = Finality::new(headers, certificate.clone());
+        }
     }
 
     /// The recovery builds on a sealed rival of the last block but one, which only its own certificate makes final.

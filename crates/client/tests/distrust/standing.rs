@@ -251,10 +251,9 @@ async fn known_bug_a_follower_goes_back_below_a_sealed_block_that_stands() {
     assert_eq!(kept_height(&net, &last.to_string()).await, Height(3), "it goes back further than it must");
 }
 
-/// A known issue. The follower has read a sealed rival of block 3, and the first recovery's block after it.
+/// The follower has read a sealed rival of block 3, and the first recovery's block after it. Its bookmark is one of 0.8.0.
 #[tokio::test]
-#[should_panic(expected = "the rival's credits stay")]
-async fn known_bug_a_stored_bookmark_keeps_a_sealed_block_that_a_second_loss_has_undone() {
+async fn an_old_bookmark_keeps_no_sealed_block_that_a_second_loss_has_undone() {
     let net = four_blocks();
     let certified = net.chain.lock().blocks.clone();
     net.chain.lock().recover_from_a_sealed_rival();
@@ -262,7 +261,79 @@ async fn known_bug_a_stored_bookmark_keeps_a_sealed_block_that_a_second_loss_has
     let stored = format!("{first}{:016x}{:.16}", 4_u64.swap_bytes(), first.to_string());
     net.chain.lock().blocks = certified;
     net.chain.lock().go_back_to(Height(3));
-    assert_ne!(kept_height(&net, &stored).await, Height(3), "the rival's credits stay");
+    assert_eq!(kept_height(&net, &stored).await, Height(0), "the rival's credits stay");
+}
+
+fn eight_blocks() -> Fakes {
+    let net = four_blocks();
+    for amount in 10..14 {
+        let payment = net.payment(amount, None);
+        net.chain.lock().order(payment).unwrap();
+    }
+    net
+}
+
+/// In text, as a new client gives it.
+async fn stored(net: &Fakes, height: u64) -> String {
+    let client = Client::new(net.client.network().clone(), Options::default()).unwrap();
+    client.bookmark(Height(height)).await.unwrap().to_string()
+}
+
+/// The height that a follower goes on after, which has stored that it read the block at `height` last.
+async fn goes_on_after(net: &Fakes, height: u64, stored: &str) -> u64 {
+    let client = Client::new(net.client.network().clone(), Options::default()).unwrap();
+    let follower = client.resume(Height(height + 1), stored.parse::<switchyard_client::Bookmark>().unwrap());
+    let read = Header { height: Height(height), ..client.network().genesis.header() };
+    match follower.confirm(&read).await {
+        Ok(()) => height,
+        Err(Error::GivenUp { kept_height, kept_block, .. }) => {
+            assert_eq!(kept_block, client.bookmark(kept_height).await.unwrap());
+            kept_height.0
+        }
+        Err(error) => panic!("{error:?}"),
+    }
+}
+
+/// Blocks 3 and 4 stand, and the lost chain has certified rivals of 5 and 6.
+#[tokio::test]
+async fn a_loss_tells_each_bookmark_whether_its_block_stands() {
+    let (net, mut bookmarks) = (eight_blocks(), Vec::new());
+    for height in 1..=8 {
+        bookmarks.push((height, stored(&net, height).await));
+    }
+    net.chain.lock().lose(2, 5, 6);
+    for ((height, stored), kept) in bookmarks.into_iter().zip([1, 2, 3, 4, 2, 2, 2, 2]) {
+        assert_eq!(goes_on_after(&net, height, &stored).await, kept, "from block {height}");
+    }
+}
+
+/// The first loss has built on sealed rivals of blocks 4 and 5. The second knows nothing of it, and keeps certified blocks.
+#[tokio::test]
+async fn a_stored_bookmark_goes_back_below_the_sealed_blocks_of_a_loss_that_a_second_has_undone() {
+    for second_base in 3..=7 {
+        let (net, mut bookmarks) = (eight_blocks(), Vec::new());
+        let certified = net.chain.lock().blocks.clone();
+        net.chain.lock().lose(3, 4, 5);
+        for height in 4..=6 {
+            bookmarks.push((height, stored(&net, height).await));
+        }
+        net.chain.lock().blocks = certified;
+        net.chain.lock().lose(second_base, second_base + 2, second_base);
+        for (height, stored) in bookmarks {
+            assert_eq!(goes_on_after(&net, height, &stored).await, 3, "from {height}, under {second_base}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stored_bookmark_keeps_the_sealed_blocks_that_a_second_loss_keeps_too() {
+    let net = eight_blocks();
+    let certified = net.chain.lock().blocks.clone();
+    net.chain.lock().lose(3, 7, 5);
+    let stored = stored(&net, 6).await;
+    net.chain.lock().blocks = certified;
+    net.chain.lock().lose(7, 9, 7);
+    assert_eq!(goes_on_after(&net, 6, &stored).await, 5);
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ fn at_once() -> usize {
 /// are not checked.
 pub struct Range {
     pub(crate) name: String,
-    /// If the archive ends or has a gap after the block that a recovery has built on, that block's commit may have lost its
+    /// If the archive ends or has a gap after a block that a recovery lists or has built on, that block's commit may have lost its
     /// certificate. It then has one without signatures.
     pub commits: Vec<Commit>,
 }
@@ -135,7 +135,8 @@ impl Archive {
 
     /// What ties `header` to the checkpoint, which is nothing unless its keys are retired. Fails if it is of another chain.
     fn ancestry(&self, header: &Header) -> Result<Vec<Digest>, ArchiveError> {
-        let Some(pin) = self.pin_after(header.height).filter(|pin| *pin != header) else {
+        let is_needed = |pin: &&Header| *pin != header && self.epochs.loss_listing(header).is_none();
+        let Some(pin) = self.pin_after(header.height).filter(is_needed) else {
             return Ok(Vec::new());
         };
         // The heights rise, and the first few are near each other.
@@ -172,9 +173,9 @@ impl Archive {
     /// Checks the `finality` of one of its commits, and ties it to the checkpoint.
     pub fn tie(&self, mut finality: Finality) -> Result<Verified<Finality>, ArchiveError> {
         let newest = finality.headers.last().expect("a commit's finality has a header");
-        if let Some(recovery) =
-            self.recovery_after(newest).filter(|_| finality.certificate.signatures.is_empty())
-        {
+        let is_built_on =
+            |its: &&Handoff| finality.certificate.signatures.is_empty() && its.header.parent == newest.hash();
+        if let Some(recovery) = self.recovery_after(newest).filter(is_built_on) {
             finality.headers.push(recovery.header.clone());
             finality.certificate = recovery.certificate.clone();
         }

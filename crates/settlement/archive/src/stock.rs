@@ -104,6 +104,7 @@ impl Archive {
         }
         let is_early = |header: &Header| {
             self.recovery_after(header).is_some_and(|its| header.height < its.header.height)
+                || self.epochs.loss_listing(header).is_some()
         };
         if !first.headers().next().is_some_and(is_early) {
             return Ok((standing, standing, None));
@@ -117,6 +118,9 @@ impl Archive {
             return Ok(false);
         }
         let Some(end) = self.epochs.handoffs().after(header.epoch).first() else { return Ok(true) };
+        if let StandingBlock::Only(hash) = self.epochs.standing_at(header.height) {
+            return Ok(hash == header.hash());
+        }
         let ancestors = self.ancestors_of(end)?;
         if let Some(hash) = ancestors.get(&header.height) {
             return Ok(*hash == header.hash());
@@ -164,15 +168,16 @@ impl Archive {
         Ok(known.entry(recovery.height).or_insert(ancestors.into()).clone())
     }
 
-    /// The steps of a `doubted` commit up to the block that a recovery has built on, if it has that. They come with a
+    /// The steps of a `doubted` commit up to the last block that a recovery lists or has built on, if it has one. They come with a
     /// certificate that nobody has signed, since only the recovery's header proves them.
     pub(crate) fn up_to_base(&self, doubted: &Commit) -> Option<Commit> {
         let is_base = |header: &Header| {
-            self.recovery_after(header).is_some_and(|its| its.header.parent == header.hash())
+            (self.recovery_after(header).is_some_and(|its| its.header.parent == header.hash())
+                || self.epochs.loss_listing(header).is_some())
                 && self.undisputed.is_none_or(|last| header.height <= last)
         };
         let last =
-            doubted.steps.iter().position(|step| step.execution.headers.last().is_some_and(is_base))?;
+            doubted.steps.iter().rposition(|step| step.execution.headers.last().is_some_and(is_base))?;
         let (proposal, mut statement) = (&doubted.steps[last].proposal, doubted.certificate.statement);
         (statement.subject, statement.slot.sequence) = (proposal.id(), proposal.sequence);
         let certificate = Quorum { statement, signatures: Vec::new() };

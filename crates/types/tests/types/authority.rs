@@ -114,10 +114,97 @@ fn a_checkpoint_rules_out_the_rivals_of_the_sealed_blocks_that_hashes_tie_to_its
     assert_eq!([kept, rival].map(passes), [true, false]);
 }
 
-/// A known issue. A validator mends its history by its handoffs alone, and those do not hold the blocks in between.
+/// Blocks 2 to 6 after the `founded` one, and the chain of a loss on the last, which lists so many of them.
+fn sealed_under_a_loss(listed: usize) -> (Vec<History>, EpochChain) {
+    let blocks =
+        Vec::from_iter(std::iter::successors(Some(founded().paid(1)), |its| Some(its.paid(1))).take(5));
+    let mut decision = blocks[4].loss_of(&founded());
+    let shown = blocks.iter().rev().take(listed - 1).map(History::tip);
+    let parent_of = |hash: &Digest| shown.clone().find(|its| its.hash() == *hash).map(|its| its.parent);
+    decision.undone.sealed = Some(SealedBlocks::under(&decision.base, founded().tip(), parent_of));
+    decision.undone.version = Some(FormatVersion::V5);
+    assert_eq!(borsh::from_slice::<Decision>(&encode(&decision)).unwrap(), decision);
+    let epochs = blocks[4].recovered(&decision).epochs;
+    (blocks, epochs)
+}
+
+/// Mending, observers and archives check commits, and verifiers check headers.
+fn is_taken(epochs: &EpochChain, block: &History) -> bool {
+    let (header, certificate) = (block.tip(), block.certificate(Round(0)));
+    let is_taken = epochs.check_header(header, &certificate).is_ok();
+    assert_eq!(epochs.check_commit(EpochNumber(1), header, &certificate).is_ok(), is_taken);
+    assert_eq!(epochs.rules_out_seal(EpochNumber(1), &certificate.statement), !is_taken);
+    is_taken
+}
+
+#[test]
+fn handoffs_alone_rule_out_the_certified_rival_of_every_block_that_a_loss_lists() {
+    let (kept, epochs) = sealed_under_a_loss(5);
+    assert!(is_taken(&epochs, &founded()) && kept.iter().all(|its| is_taken(&epochs, its)));
+    for rival in [founded()].iter().chain(&kept[..4]).map(|parent| parent.paid(2)) {
+        assert!(!is_taken(&epochs, &rival), "the rival passes");
+        let (height, hash) = (rival.tip().height, rival.tip().hash());
+        assert_eq!(rival.epochs.last_kept_by(&epochs, height, Some(hash)), Some(Height(height.0 - 1)));
+    }
+}
+
+#[test]
+fn no_certificate_proves_a_sealed_block_that_a_loss_has_no_room_to_list() {
+    let (kept, epochs) = sealed_under_a_loss(2);
+    assert_eq!(
+        Vec::from_iter(kept.iter().map(|its| is_taken(&epochs, its))),
+        [false, false, false, true, true]
+    );
+    assert!(is_taken(&epochs, &founded()) && !is_taken(&epochs, &founded().paid(2)));
+    let loss = epochs.handoffs()[0].clone();
+    let headers = kept.iter().map(|its| its.tip().clone()).chain([loss.header]).collect();
+    Finality::new(headers, loss.certificate).check(&epochs).unwrap();
+}
+
+#[test]
+fn only_a_listed_block_needs_no_signatures() {
+    let (kept, epochs) = sealed_under_a_loss(2);
+    let passes = |block: &History| {
+        let certificate = Quorum { signatures: Vec::new(), ..block.certificate(Round(0)) };
+        assert!(epochs.check_commit(EpochNumber(1), block.tip(), &certificate).is_err());
+        Finality::new(vec![block.tip().clone()], certificate).check(&epochs).is_ok()
+    };
+    assert_eq!([&kept[3], &kept[2], &kept[2].paid(2)].map(passes), [true, false, false]);
+}
+
+#[test]
+fn a_loss_covers_no_half_sealed_one_that_lists_other_blocks() {
+    let (base, certified) = (founded().paid(1).paid(1), founded());
+    let loss_with = |parent: Option<Digest>| {
+        let mut decision = base.loss_of(&certified);
+        decision.undone.sealed = Some(SealedBlocks::under(&decision.base, certified.tip(), |_| parent));
+        decision.undone.version = Some(FormatVersion::V5);
+        decision.proposal().loss().unwrap()
+    };
+    let approved = loss_with(Some(base.tip().parent));
+    let earlier = [Some(base.tip().parent), Some(Digest::ZERO), None].map(loss_with);
+    assert_eq!(earlier.map(|its| approved.covers(&its)), [true, false, false]);
+}
+
+#[test]
+fn no_list_of_sealed_blocks_makes_a_checker_panic() {
+    let edges = [0, 1, 2, u64::from(u32::MAX), u64::MAX - 1, u64::MAX];
+    for (certified, unlisted, count) in
+        edges.iter().flat_map(|its| [0, 1, u32::MAX].map(|gap| (*its, gap, gap % 4)))
+    {
+        let bytes = encode(&(certified, Digest::ZERO, unlisted, vec![Digest([1; 32]); count as usize]));
+        assert!((0..bytes.len()).all(|cut| borsh::from_slice::<SealedBlocks>(&bytes[..cut]).is_err()));
+        let sealed: SealedBlocks = borsh::from_slice(&bytes).unwrap();
+        assert!(sealed.base() >= sealed.certified && sealed.blocks().count() <= count as usize + 1);
+        let is_certified = |its: &u64| sealed.at(Height(*its)) == StandingBlock::Only(Digest::ZERO);
+        assert!(edges.into_iter().filter(is_certified).eq([certified]));
+    }
+}
+
+/// A known issue. A validator mends its history by its handoffs alone, and an old loss does not list the blocks in between.
 #[test]
 #[should_panic(expected = "the rival passes")]
-fn known_bug_mending_takes_a_rival_two_blocks_below_a_recovery() {
+fn known_bug_mending_takes_a_rival_two_blocks_below_a_loss_from_before_version_5() {
     let (sealed, rival) = (founded().paid(1).paid(1), founded().paid(2));
     let epochs = sealed.recovered(&sealed.loss_of(&rival)).epochs;
     let checked = epochs.check_commit(EpochNumber(1), rival.tip(), &rival.certificate(Round(0)));

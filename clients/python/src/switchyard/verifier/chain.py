@@ -15,6 +15,7 @@ BLOCK_CLAIM = 2
 RETIRED_EXTENSION = 1
 RECOVERY_EXTENSION = 2
 ROSTER_EXTENSION = 8
+SEALED_BLOCKS_EXTENSION = 12
 LONG_SET = b"switchyard: a longer set follows"
 FIRST_OLD_RECOVERY_ROUND = 2**63
 FIRST_RECOVERY_ROUND = 2**63 + 2**62 + 2**61
@@ -84,6 +85,17 @@ class Epoch:
 
     def is_after_recovery(self) -> bool:
         return RECOVERY_EXTENSION in self.extensions
+
+    def sealed_blocks(self) -> tuple[dict[int, bytes], range]:
+        """The hashes that the loss before it lists, by height, and the heights of the sealed blocks that it leaves out."""
+        if SEALED_BLOCKS_EXTENSION not in self.extensions:
+            return {}, range(0)
+        certified, block, unlisted, hashes = decode(
+            self.extensions[SEALED_BLOCKS_EXTENSION],
+            lambda reader: (reader.uint(8), reader.digest(), reader.uint(4), reader.listed(Reader.digest)),
+        )
+        left_out = range(certified + 1, certified + 1 + unlisted)
+        return {certified: block} | dict(enumerate(hashes, left_out.stop)), left_out
 
     def own_era(self, parent: bytes) -> Era:
         """The era that this epoch would begin after a header whose parent is `parent`."""

@@ -110,7 +110,23 @@ class Epochs:
             (child.parent, child.epoch) == (parent.hash, parent.epoch) for parent, child in pairwise(headers)
         )
         require(bool(headers) and linked, "the headers do not form a chain")
-        self._check(headers[-1], finality.certificate, finality.ancestry)
+        newest = headers[-1]
+        is_listed = any(hashes.get(newest.height) == newest.hash for _, hashes, _ in self._losses_over(newest))
+        if finality.certificate.signatures or not is_listed:
+            self._check(newest, finality.certificate, finality.ancestry)
+
+    def _losses_over(self, header: Header) -> list[tuple[Header, dict[int, bytes], range]]:
+        """The next two handoffs, and what each says of the blocks that were only sealed."""
+        later = [its.header for its in self._handoffs if its.header.height > header.height][:2]
+        return [(end, *end.next_epoch.sealed_blocks()) for end in later if end.next_epoch]
+
+    def _require_kept(self, header: Header, ancestry: Sequence[bytes]) -> None:
+        losses, height = self._losses_over(header), header.height
+        kept = next((hashes[height] for _, hashes, _ in losses if height in hashes), None)
+        require(kept in (None, header.hash), f"a loss has given block {height} up")
+        if kept is None and any(height in left_out for _, _, left_out in losses):
+            is_ancestor = any(descends_from(end, header, ancestry) for end, _, _ in losses)
+            require(is_ancestor, f"a loss has kept a block {height} that was only sealed, and this may be its rival")
 
     def _index_of(self, number: int) -> int:
         require(number >= 1, "there is no epoch 0")
@@ -152,6 +168,7 @@ class Epochs:
             if pin != header and not descends_from(pin, header, ancestry):
                 raise BeforeCheckpoint(f"epoch {header.epoch} had older keys than the checkpoint")
         require(self._lies_within_its_epoch(header), f"block {header.height} lies outside its epoch")
+        self._require_kept(header, ancestry)
         needs = max(epoch.model, (header.next_epoch or epoch).model)
         claim = certificate.height, certificate.block_hash, certificate.needs
         require(claim == (header.height, header.hash, needs), f"block {header.height} is not what is sealed")

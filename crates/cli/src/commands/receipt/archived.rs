@@ -77,7 +77,7 @@ fn find(
     };
     let Some((finality, inclusion)) = archive.find(heights, prove)? else { return Ok(None) };
     let finality = archive.tie(finality)?.into_inner();
-    Ok(Some(offline.pedigree(finality.headers[0].epoch).receipt(finality, inclusion)))
+    Ok(Some(offline.pedigree(&finality).receipt(finality, inclusion)))
 }
 
 pub fn unknown(offline: &Offline) -> Failure {

@@ -39,8 +39,8 @@ impl Prover<'_> {
         match self {
             Self::Network(client) => Ok(client.renew(old).await?),
             Self::Archive(offline) => {
-                let (block, finality) = offline.archive.block(old.height())?;
-                let renewed = offline.pedigree(block.header.epoch).renew(old, &finality);
+                let (_, finality) = offline.archive.block(old.height())?;
+                let renewed = offline.pedigree(&finality).renew(old, &finality);
                 let renewed = renewed.map_err(|_| super::archived::unknown(offline))?;
                 // The archive proves blocks of versions 1 and 2 by all that follow them, which no receipt can carry.
                 match offline.checkpoint.clone().map(|checkpoint| check(&renewed, checkpoint)) {

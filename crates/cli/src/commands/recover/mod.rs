@@ -315,6 +315,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
             let findings = asking.findings(&client, &file.lost).await?;
             findings.require_sound(&file.motion)?;
+            findings.require_sealed_listed((&client, asking.net.timeout), &file.motion).await?;
             asking
                 .outside
                 .require_kept((&client, asking.net.timeout), &findings.epochs, &file.motion)
@@ -359,6 +360,7 @@ async fn submit(
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
+        findings.require_sealed_listed((client, asking.net.timeout), decision).await?;
         asking.outside.require_kept((client, asking.net.timeout), &findings.epochs, decision).await?;
         findings.require_fit_to_send(decision)?;
         approved.check(Generation::first(client.network_id()), &findings.epochs.electorate()).map_err(

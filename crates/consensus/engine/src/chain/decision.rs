@@ -123,7 +123,13 @@ impl Chain {
         let is_kept =
             is_same || own.proposal == self.tree.anchor.id || self.tree.descends(closing, own.proposal);
         let newest = self.newest_after(base.proposal).map(|newest| (newest.height, newest.hash()));
+        let sealed = self.tree.get(closing).and_then(|node| node.proposal.loss()?.sealed);
+        let is_misstated = |sealed: SealedBlocks| {
+            let mut kept = self.headers_under(base).chain([&self.tip]);
+            kept.any(|its| matches!(sealed.at(its.height), StandingBlock::Only(hash) if hash != its.hash()))
+        };
         Some(match () {
+            _ if sealed.is_some_and(is_misstated) => Err(Objection::OtherBlock),
             _ if newest != Some((base.height, base.block)) => Err(Objection::OtherBlock),
             _ if !is_kept => Err(Objection::HigherSeal { height: own.height }),
             _ => Ok((closing, round)),

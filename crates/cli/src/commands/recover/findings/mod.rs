@@ -3,6 +3,7 @@
 mod report;
 mod risk;
 mod salvage;
+mod sealed;
 mod soundness;
 #[cfg(test)]
 mod tests;

@@ -33,7 +33,9 @@ impl Findings {
             && self.sealed_losses().iter().any(|loss| loss.version >= Some(FormatVersion::V4));
         let mut salvage = Salvage { adopts_base, ..Salvage::default() };
         self.keep_seats_of(self.newest_lost().unwrap_or(&self.epochs), base, &mut salvage);
-        let room = |salvage: &Salvage| SALVAGE_BYTES_MAX.saturating_sub(encode(salvage).len());
+        let room = |salvage: &Salvage| {
+            (SALVAGE_BYTES_MAX - self.room_for_sealed()).saturating_sub(encode(salvage).len())
+        };
         salvage.orders = kept::fit(&self.lost_orders(), room(&salvage));
         // A false freeze gives nobody authority. These come last, so that they crowd nothing out.
         let doubted = self.doubted_orders();

@@ -183,7 +183,9 @@ impl Findings {
 
     fn bears_out(&self, Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision) -> bool {
         let known = self.undone(*base);
-        let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
+        // `require_sealed_listed` checks the list, since a sealed block may have got its certificate after the draft.
+        let sealed = known.sealed.as_ref().and_then(|its| undone.sealed.clone().or(Some(its.clone())));
+        let expected = Undone { next_account: known.next_account.max(undone.next_account), sealed, ..known };
         validators[..] == self.signers.keys[..]
             && self.epochs.handoffs().generations_passed().eq(follows.iter().copied())
             && (!accepts_loss || *undone == expected)

@@ -270,6 +270,7 @@ fn one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_
 fn next_member_with(sealers: usize) -> u16 {
     let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
     let loss = Loss {
+        sealed: None,
         salvage: Salvage::default(),
         decision: Digest::ZERO,
         next_account: 0,

@@ -91,8 +91,9 @@ impl Findings {
             member_sets,
             newcomers: (committee.numbers()..).map_while(key_of).collect(),
             salvage: Salvage::default(),
+            sealed: None,
         };
-        self.with_salvage(undone, base)
+        self.with_sealed(self.with_salvage(undone, base), base)
     }
 
     pub(super) fn liars(&self) -> usize {

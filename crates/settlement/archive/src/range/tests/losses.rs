@@ -9,6 +9,10 @@ fn ended_after(base: &Commit, key: Option<PublicKey>) -> EpochChain {
 
 /// That block takes its other fields, and so its ancestry, from the `model`.
 fn ended_by(base: &Commit, model: &Commit, key: Option<PublicKey>) -> EpochChain {
+    ended_with(base, model, key, Recovery::default())
+}
+
+fn ended_with(base: &Commit, model: &Commit, key: Option<PublicKey>, recovery: Recovery) -> EpochChain {
     let (root, base) = (EpochChain::new(&genesis()), base.headers().next().unwrap());
     let model = model.headers().next().unwrap();
     let (first, parent, sealer) = (root.current(), base.hash(), ValidatorId(0));
@@ -16,7 +20,7 @@ fn ended_by(base: &Commit, model: &Commit, key: Option<PublicKey>) -> EpochChain
     if let Some(key) = key {
         (next.validators[0], next.operators[0]) = (key, key);
     }
-    next.follow_by(&first.config, &parent, key.is_none().then(Recovery::default));
+    next.follow_by(&first.config, &parent, key.is_none().then_some(recovery));
     let (height, sequence) = (base.height.next(), base.sequence.next());
     let header = Header { height, sequence, parent, next_epoch: Some(next.into()), ..model.clone() };
     let slot = Slot { kind: SEAL, round: Round(u64::from(key.is_none()) << 63), sequence };
@@ -177,10 +181,54 @@ fn a_block_that_shares_an_object_of_a_fill_with_an_undone_one_is_read() {
     scan(&standing).unwrap();
 }
 
-/// A known issue. Its only certificate here is a rival's, and the archive lacks the base, which would link it to the recovery's.
+/// The chain of a loss of version 5 on the last of these blocks but one. Those after the `certified` one were only sealed.
+fn listing_loss(commits: &[Commit], certified: usize) -> EpochChain {
+    let [kept @ .., model] = commits else { panic!("it needs a base") };
+    let hashes = Vec::from_iter(kept.iter().flat_map(Commit::headers).map(Header::hash));
+    let (certified_block, listed) = (hashes[certified - 1], hashes[certified..].to_vec());
+    let sealed =
+        Some(SealedBlocks { certified: Height(certified as u64), certified_block, unlisted: 0, listed });
+    let (round, sequence, proposal, height, block) = Default::default();
+    let base = Frontier { round, sequence, proposal, height, block };
+    let blank = Decision { accepts_loss: true, ..Decision::on(EpochChain::new(&genesis()).current(), base) };
+    let loss = Some(Loss { sealed, ..blank.loss().unwrap() });
+    ended_with(&kept[kept.len() - 1], model, None, Recovery { loss })
+}
+
+/// The archive lacks the recovery's commit, and has certificates only for block 1 and for a rival of block 4.
+#[test]
+fn a_block_that_shares_its_certificate_with_a_rival_of_a_missing_base_is_proved_by_the_losses_list() {
+    let commits = chain(&[1, 2, 3, 4]);
+    let (archive, _folder) = archive_of(&[commits[0].clone(), merged(&commits[1..])]);
+    for certified in 1..=3 {
+        let recovered = listing_loss(&chain(&[1, 2, 3, 7, 8, 9]), certified);
+        let standing = archive.under(&recovered).unwrap().unwrap();
+        assert_eq!(standing.tip().height, Height(3));
+        scan(&standing).unwrap();
+        for height in [2, 3] {
+            let (block, finality) =
+                standing.block(Height(height)).expect("a block that stands is out of reach");
+            assert_eq!(Some(&block.header), commits[height as usize - 1].headers().next());
+            let check = |handoffs| {
+                finality.clone().into_inner().check_after(handoffs, &mut EpochChain::new(&genesis()))
+            };
+            assert!(check(recovered.handoffs()).is_ok() && check(&[]).is_err());
+        }
+        assert!(standing.block(Height(4)).is_err());
+    }
+}
+
+#[test]
+fn no_certified_rival_of_a_listed_block_is_read_although_the_recoverys_commit_is_missing() {
+    let (archive, _folder) = archive_of(&chain(&[1, 2]));
+    let standing = archive.under(&listing_loss(&chain(&[1, 6, 7, 8, 9]), 1)).unwrap().unwrap();
+    assert_eq!([1, 2].map(|height| standing.block(Height(height)).is_ok()), [true, false]);
+}
+
+/// A known issue. Its only certificate here is a rival's, and a loss from before version 5 names only its base.
 #[test]
 #[should_panic(expected = "a block that stands is out of reach")]
-fn known_bug_a_block_that_shares_its_certificate_with_a_rival_of_a_missing_base_is_out_of_reach() {
+fn known_bug_a_block_that_shares_its_certificate_with_a_rival_of_an_old_losses_base_is_out_of_reach() {
     let commits = chain(&[1, 2, 3]);
     let (archive, _folder) = archive_of(&[commits[0].clone(), merged(&commits[1..])]);
     let standing = archive.under(&recovery_of(&chain(&[1, 2, 8, 9])).1).unwrap().unwrap();
