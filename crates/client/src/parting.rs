@@ -88,10 +88,10 @@ impl<'a> Parting<'a> {
             Ok((header, _)) => Ok([header.parent, header.hash()].contains(&last)),
             Err(error @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => match self.certified() {
                 _ if self.own_bases().next().is_some() => Ok(false),
-                Some(certified) => Ok(height <= certified),
+                Some(certified) if height != certified => Ok(height < certified),
                 // Validators prune whole commits, so this block lies below those that were only sealed.
                 None if height.next() < self.height => Ok(true),
-                None => Err(error),
+                _ => Err(error),
             },
             Err(error) => Err(error),
         }

@@ -106,6 +106,10 @@ pub struct Undone {
     /// The kept blocks whose rivals a lost chain may have certified. It counts, and has bytes, only with a `version` from 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sealed: Option<SealedBlocks>,
+    /// Only replaced keys have certified the last kept blocks, and only these members hold them, who could all be lying. It
+    /// counts as the list before does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sole_holders: Vec<ValidatorId>,
 }
 
 impl Undone {
@@ -126,7 +130,10 @@ impl BorshSerialize for Undone {
         let epoch = (&self.validator_keys, &self.operator_keys, &self.protocol, &self.switch, self.version);
         BorshSerialize::serialize(&(numbers, epoch, &self.member_sets, &self.newcomers), writer)?;
         write_if(&self.signed_salvage(), writer)?;
-        write_if(&(self.version >= Some(FormatVersion::V5)).then_some(&self.sealed), writer)
+        write_if(
+            &(self.version >= Some(FormatVersion::V5)).then_some((&self.sealed, &self.sole_holders)),
+            writer,
+        )
     }
 }
 
@@ -138,7 +145,7 @@ impl BorshDeserialize for Undone {
             BorshDeserialize::deserialize_reader(reader)?;
         let (member_sets, newcomers) = BorshDeserialize::deserialize_reader(reader)?;
         let salvage = read_if(version >= Some(FormatVersion::V4), reader)?.unwrap_or_default();
-        let sealed = read_if(version >= Some(FormatVersion::V5), reader)?.unwrap_or_default();
+        let (sealed, sole_holders) = read_if(version >= Some(FormatVersion::V5), reader)?.unwrap_or_default();
         Ok(Self {
             next_account,
             next_member,
@@ -153,6 +160,7 @@ impl BorshDeserialize for Undone {
             newcomers,
             salvage,
             sealed,
+            sole_holders,
         })
     }
 }

@@ -89,11 +89,24 @@ impl SealedBlocks {
         [(self.certified, self.certified_block)].into_iter().chain(listed)
     }
 
+    /// Whether it lists a rival of one of these `blocks`.
+    pub(crate) fn misstates(&self, blocks: &[(Height, Digest)]) -> bool {
+        blocks.iter().any(|(height, hash)| matches!(self.at(*height), StandingBlock::Only(its) if its != *hash))
+    }
+
     /// Whether `earlier` rules out no block that this list does not.
     pub(crate) fn covers(&self, earlier: &Self) -> bool {
         let last_unlisted = Height(earlier.certified.0.saturating_add(earlier.unlisted.into()));
         earlier.blocks().all(|(height, hash)| self.at(height) == StandingBlock::Only(hash))
             && (earlier.unlisted == 0 || self.at(last_unlisted) == StandingBlock::ByAncestry)
+    }
+}
+
+impl Decision {
+    /// The hashes that it names of the blocks that it keeps.
+    pub fn kept_blocks(&self) -> Vec<Digest> {
+        let sealed = self.undone.signed_sealed().filter(|its| its.ends_with(&self.base));
+        sealed.map_or_else(|| vec![self.base.block], |its| its.blocks().map(|(_, hash)| hash).collect())
     }
 }
 

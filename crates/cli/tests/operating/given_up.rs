@@ -603,7 +603,7 @@ fn a_loss_lists_its_sealed_blocks_for_every_checker_and_follower() {
     let client = doomed.client(&runtime);
     runtime.block_on(client.latest_header()).unwrap();
     assert_eq!(client.epochs().standing_at(Height(certified + 1)), StandingBlock::Only(hashes[1]));
-    folder.run("verify r3 --checkpoint decision.checkpoint.json").done();
+    folder.run("verify r3 --genesis genesis.json --checkpoint decision.checkpoint.json").done();
     let resume = |block: Digest| {
         let next = certified + 2;
         doomed.run(&format!(

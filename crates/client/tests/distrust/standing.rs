@@ -282,6 +282,7 @@ async fn stored(net: &Fakes, height: u64) -> String {
 /// The height that a follower goes on after, which has stored that it read the block at `height` last.
 async fn goes_on_after(net: &Fakes, height: u64, stored: &str) -> u64 {
     let client = Client::new(net.client.network().clone(), Options::default()).unwrap();
+    client.latest_header().await.unwrap();
     let follower = client.resume(Height(height + 1), stored.parse::<switchyard_client::Bookmark>().unwrap());
     let read = Header { height: Height(height), ..client.network().genesis.header() };
     match follower.confirm(&read).await {

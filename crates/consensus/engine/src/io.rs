@@ -72,7 +72,8 @@ pub enum Input {
     /// decision, and otherwise only from validators in a standstill.
     Summoned {
         start: StartId,
-        is_approved: bool,
+        /// Present if the members have approved it.
+        approved: Option<Box<Decision>>,
         /// The chain that an approved loss keeps, if the validator has yet to come so far. It is for the links.
         kept: Option<Box<EpochChain>>,
     },

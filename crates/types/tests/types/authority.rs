@@ -211,15 +211,6 @@ fn known_bug_mending_takes_a_rival_two_blocks_below_a_loss_from_before_version_5
     assert!(checked.is_err(), "the rival passes");
 }
 
-/// A known issue. Without the blocks up to the checkpoint's handoff, such a forgery looks like a newer backup.
-#[test]
-#[should_panic(expected = "the forgery passes")]
-fn known_bug_a_checkpoint_does_not_discredit_a_forgery_that_ends_below_its_handoff() {
-    let checkpoint = founded().paid(1).with_new_keys(0..3).epochs.pinned();
-    let forged = founded().paid(2);
-    assert!(checkpoint.discredits(&forged.epochs, forged.tip().height, None), "the forgery passes");
-}
-
 #[test]
 fn a_loss_covers_only_a_salvage_that_the_members_have_approved() {
     let loss = |key: u8, adopts_base| {

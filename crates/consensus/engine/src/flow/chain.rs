@@ -87,7 +87,7 @@ impl Core {
 
     /// Holds back the commits that further certificates may shorten, and lets the others go.
     pub(super) fn await_waypoints(&mut self) {
-        let unsettled = self.fetcher.waypoints.unsettled(&self.chain);
+        let unsettled = self.fetcher.waypoints.awaited_after(&self.chain);
         if std::mem::replace(&mut self.chain.awaits_waypoints_after, unsettled) != unsettled {
             self.chain.stirred = true;
             self.fetcher.wake(self.now, ms(0));
@@ -214,6 +214,7 @@ impl Core {
         tracing::info!(epoch = %epoch.config.number, version = %epoch.version, protocol = epoch.config.protocol, height = %epoch.first_height, "new epoch");
         let ended = std::mem::replace(&mut self.epoch, EpochState::new(epoch.committee()));
         self.lineages.start_epoch(&self.chain.epochs);
+        self.heed_own_seal();
         self.guard.start_epoch();
         self.outbox.start_epoch();
         self.fetcher.committed(self.now, true);

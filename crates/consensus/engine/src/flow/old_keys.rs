@@ -5,6 +5,17 @@ use crate::sync::corroboration::{Question, Shown};
 use crate::sync::requester::patience;
 use crate::wire::{Landmark, Offer, Request, handoffs_in};
 
+/// The first wire version that has [`Request::Ancestry`] and [`Request::Headers`].
+const ANCESTRY_WIRE: u16 = 9;
+
+/// Why a certificate of replaced keys is believed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Grounds {
+    /// Its holder cannot have any proof, and nobody else has the block.
+    Trust,
+    Proof,
+}
+
 impl Core {
     /// The furthest that this validator knows the chain that stands.
     pub(super) fn furthest_epochs(&self) -> &EpochChain {
@@ -34,8 +45,8 @@ impl Core {
         self.corroboration.take_word(source.0, place, Some(landmark));
         let questions = &self.corroboration.questions;
         let is_same = |its: &Question| (its.place, its.landmark) == (place, landmark);
-        if questions.values().any(|its| is_same(its) && self.is_borne_out(its)) {
-            return true;
+        if let Some(grounds) = questions.values().filter(|its| is_same(its)).filter_map(|its| self.grounds(its)).max() {
+            return self.rely_on(grounds);
         }
         if questions.get(&source).is_none_or(|last| last.verdict.is_some()) {
             let others = questions.values().filter(|its| is_same(its)).flat_map(|its| its.confirmed.iter());
@@ -45,10 +56,11 @@ impl Core {
                 self.outbox.send_to(peer, &request);
             }
             let (until, denied) = (self.now + patience(&self.peers) * 4, ValidatorSet::default());
-            let question = Question { place, landmark, until, confirmed, denied, verdict: None };
-            if self.is_borne_out(&question) {
-                return true;
+            let question = Question { place, landmark, until, confirmed, denied, descendant: None, verdict: None };
+            if let Some(grounds) = self.grounds(&question) {
+                return self.rely_on(grounds);
             }
+            self.ask_for_ancestry(source.0, &question);
             self.corroboration.questions.insert(source, question);
         }
         false
@@ -65,7 +77,37 @@ impl Core {
         }
     }
 
-    fn is_borne_out(&self, question: &Question) -> bool {
+    fn rely_on(&mut self, grounds: Grounds) -> bool {
+        self.corroboration.has_copied_on_trust |= grounds == Grounds::Trust;
+        true
+    }
+
+    /// The first handoff after the `question`'s block that is known.
+    fn handoff_after(&self, question: &Question) -> Option<&Header> {
+        self.furthest_epochs().handoffs().after(question.place.0).first().map(|end| &end.header)
+    }
+
+    /// It is of use only if the `holder` turns out to be one of few. The decision's base may lie beyond its certified blocks.
+    fn ask_for_ancestry(&mut self, holder: ValidatorId, question: &Question) {
+        let descendant = self.handoff_after(question).map_or(Height(u64::MAX), |end| end.height);
+        let mut requests = vec![(holder, Request::Ancestry { height: question.landmark.height, descendant })];
+        if let Some(Frontier { proposal, .. }) = self.corroboration.base {
+            requests.extend(self.peers.linked().iter().map(|peer| (peer, Request::Headers { proposal })));
+        }
+        for (peer, request) in requests {
+            if self.peers[peer].wire >= Some(ANCESTRY_WIRE) {
+                self.outbox.send_to(peer, &Message::Request(request));
+            }
+        }
+    }
+
+    fn has_ancestry(&self, question: &Question) -> bool {
+        let handoff = self.handoff_after(question).map(Header::hash);
+        let mut blocks = [question.landmark.block].into_iter().chain(question.descendant);
+        blocks.any(|block| handoff == Some(block) || self.corroboration.is_kept(&block))
+    }
+
+    fn grounds(&self, question: &Question) -> Option<Grounds> {
         let has_passed = |peer: &ValidatorId| {
             let position = self.peers[*peer].position;
             (position.epoch, position.sequence) >= question.place && self.peers.is_live(self.now, *peer)
@@ -73,12 +115,17 @@ impl Core {
         let agrees = |peer: &ValidatorId| question.confirmed.contains(*peer);
         let witnesses = || self.peers.others().filter(has_passed);
         let (agreeing, liars_max) = (witnesses().filter(agrees).count(), self.furthest_epochs().liars_max());
-        // A liar must not keep the last copy from a recovery. Its decision names the base, so no false copy seals it.
+        let is_alone = || agreeing > 0 && agreeing == witnesses().count() && self.hears_all_holders();
+        // A liar must not keep the last copy from a recovery.
         let is_last_copy =
             self.recovery.is_summoned && self.now >= question.until && question.denied.len() <= liars_max;
-        agreeing > liars_max
-            || agreeing > 0 && agreeing == witnesses().count() && self.hears_all_holders()
-            || is_last_copy
+        if agreeing > liars_max || (is_last_copy || is_alone()) && self.has_ancestry(question) {
+            return Some(Grounds::Proof);
+        }
+        // No header commits to the blocks of versions 1 and 2, and the hole in a standstill's log parts its blocks from its handoffs.
+        let has_no_proof = self.furthest_epochs().signers(question.place.0).is_ok_and(|its| its.version < FormatVersion::V3);
+        let is_in_standstill = || self.recovery.is_drafted && self.lineages.standstills().any(|its| agrees(&its));
+        (has_no_proof && is_last_copy || (has_no_proof || is_in_standstill()) && is_alone()).then_some(Grounds::Trust)
     }
 
     /// Whether no member that is out of reach can be waited for. The drafter of a recovery has given up on the silent ones,
@@ -96,7 +143,7 @@ impl Core {
     /// part of the chain, this validator takes a snapshot.
     pub(super) fn settle_questions(&mut self) {
         let open = self.corroboration.questions.iter().filter(|(_, its)| its.verdict.is_none());
-        let judged = open.map(|(source, its)| (*source, self.is_borne_out(its), self.now >= its.until));
+        let judged = open.map(|(source, its)| (*source, self.grounds(its).is_some(), self.now >= its.until));
         for ((peer, shown), is_true, _) in
             Vec::from_iter(judged.filter(|(_, is_true, is_over)| *is_true || *is_over))
         {

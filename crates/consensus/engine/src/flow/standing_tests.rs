@@ -4,7 +4,6 @@ use switchyard_types::Recovery;
 
 use super::batches_tests::{KEYS, laggard};
 use super::*;
-use crate::chain::Objection;
 use crate::wire::{Heartbeat, Lineage, Offer, Position};
 
 const PEERS: [ValidatorId; 3] = [ValidatorId(1), ValidatorId(2), ValidatorId(3)];
@@ -133,9 +132,9 @@ fn a_laggard_takes_no_certificate_that_a_recovery_which_it_remembers_gave_up() {
     assert_eq!(wanted(&core), []);
 
     for unaware in [decision(&core, &[], true), decision(&core, &[&standing], false)] {
-        assert_eq!(core.weigh_decision(&unaware), Err(Objection::LaterRecovery));
+        assert_eq!(core.weigh_decision(&unaware, None), Err(Objection::LaterRecovery));
     }
-    core.weigh_decision(&decision(&core, &[&standing], true)).unwrap();
+    core.weigh_decision(&decision(&core, &[&standing], true), None).unwrap();
     push(&mut core, Vec::new(), given_up.clone());
     assert_eq!(wanted(&core), [given_up.statement.subject]);
 }
@@ -209,9 +208,9 @@ fn a_validator_that_remembers_a_crash_epoch_seals_only_a_decision_that_says_it_g
     let pilot = handoff(&core, Round(0), 1, FaultModel::Crash, None);
     core.on_remembered(core.chain.epochs.branch(&[pilot]).unwrap());
     let mut decision = decision(&core, &[], true);
-    assert_eq!(core.weigh_decision(&decision), Err(Objection::CrashEpoch));
+    assert_eq!(core.weigh_decision(&decision, None), Err(Objection::CrashEpoch));
     decision.undone.crash_epoch = true;
-    assert_eq!(core.weigh_decision(&decision), Ok(()));
+    assert_eq!(core.weigh_decision(&decision, None), Ok(()));
 }
 
 #[test]
@@ -231,9 +230,9 @@ fn a_validator_that_remembers_nothing_copies_a_lone_peer_only_for_a_decision_tha
     core.follow("its disk is empty".into());
     core.now = LATER + ms(86_400_000);
     hear_attestation(&mut core, PEERS[0], true);
-    core.on_summons(Digest::ZERO, true);
+    core.on_summons(Digest::ZERO, Some(&decision(&core, &[], true)));
     assert!(!core.is_guided_by(PEERS[0]));
-    core.on_summons(core.recovery.id, true);
+    core.on_summons(core.recovery.id, Some(&decision(&core, &[], true)));
     assert!(core.is_guided_by(PEERS[0]) && core.attest(Digest::ZERO).is_none());
 }
 
@@ -245,7 +244,7 @@ fn a_decision_without_approvals_has_a_new_machine_copy_only_from_a_standstill() 
     let position = core.chain.position();
     hear(&mut core, PEERS[1], position, Lineage { stands_still: true, ..Lineage::default() });
     for (start, guides) in [(Digest::ZERO, [false; 3]), (core.recovery.id, [false, true, false])] {
-        core.on_summons(start, false);
+        core.on_summons(start, None);
         assert_eq!(PEERS.map(|peer| core.is_guided_by(peer)), guides);
     }
 }
@@ -363,7 +362,7 @@ fn no_offer_that_a_known_recovery_gave_up_reaches_the_download() {
 fn a_new_machine_hears_the_one_honest_peer_before_it_copies_a_given_up_chain() {
     let mut core = laggard(Height(1));
     core.follow("its disk is empty".into());
-    core.on_summons(core.recovery.id, false);
+    core.on_summons(core.recovery.id, None);
     let (given_up, standing, position) = (block(&core, 1, 1), recovery(&core, 9), core.chain.position());
     for now in [Time(0), Time(2_000_000), LATER] {
         core.now = now;
@@ -506,32 +505,80 @@ fn copies_from_a_lone_holder(silent: usize, is_drafted: bool) -> bool {
     PEERS[1..].iter().for_each(|peer| hear_attestation(&mut core, *peer, true));
     PEERS[1..1 + silent].iter().for_each(|peer| core.on_link(*peer, None));
     if is_drafted {
-        core.on_summons(core.recovery.id, false);
+        core.on_summons(core.recovery.id, None);
     }
     takes_the_forgery(&mut core)
 }
 
 #[test]
-fn a_lone_holder_bears_out_replaced_keys_only_if_all_the_others_are_behind() {
-    let copies = |silent| copies_from_a_lone_holder(silent, false);
-    assert_eq!([0, 1, 2].map(copies), [true, false, false]);
+fn a_lone_holders_word_bears_out_no_replaced_keys_although_all_the_others_are_behind() {
+    for (silent, is_drafted) in [(0, false), (0, true), (1, true)] {
+        assert!(!copies_from_a_lone_holder(silent, is_drafted));
+    }
+}
+
+/// It has a draft, and the first peer alone is ahead and stands still. So many of the others are `silent`.
+fn copies_from_a_standstill(silent: usize) -> bool {
+    let mut core = shown_a_forgery(FormatVersion::V4);
+    let position = core.peers[PEERS[0]].position;
+    hear(&mut core, PEERS[0], position, Lineage { stands_still: true, ..Lineage::default() });
+    PEERS[1..].iter().for_each(|peer| hear_attestation(&mut core, *peer, true));
+    PEERS[1..1 + silent].iter().for_each(|peer| core.on_link(*peer, None));
+    core.on_summons(core.recovery.id, None);
+    let copies = takes_the_forgery(&mut core);
+    assert_eq!(core.corroboration.has_copied_on_trust, copies);
+    copies
 }
 
 #[test]
 fn a_draft_excuses_silent_members_only_beside_a_quorum() {
-    assert_eq!([1, 2].map(|silent| copies_from_a_lone_holder(silent, true)), [true, false]);
+    assert_eq!([1, 2].map(copies_from_a_standstill), [true, false]);
 }
 
-/// A known issue. It hears the same if the first peer holds the last copy, and the second lies.
+/// A known issue. The holder of the last copy of a block could say the same, and can prove no more.
 #[test]
-#[should_panic(expected = "one denial did not stop it")]
-fn known_bug_a_machine_that_a_decision_names_copies_a_forgery_that_few_deny() {
+#[should_panic(expected = "its word made it copy")]
+fn known_bug_a_liar_that_poses_as_a_standstill_has_its_forgery_copied() {
+    assert!(!copies_from_a_standstill(0), "its word made it copy");
+}
+
+/// Blocks 1 to 4 of the chain whose first is told apart by `mark`.
+fn headers_after(core: &Core, mark: u8) -> Vec<Header> {
+    let (mut peaks, mut headers) = (Peaks::default(), vec![certify(core, (Round(0), 1), Digest([mark; 32]), mark).header]);
+    peaks.add_parent(Height(1), headers[0].parent);
+    for height in (2..=4).map(Height) {
+        let parent = headers[headers.len() - 1].hash();
+        headers.push(Header { height, parent, extensions: peaks.add_parent(height, parent), ..headers[0].clone() });
+    }
+    headers
+}
+
+/// Whether it copies block 1 of the chain `7` from a lone holder, which proves that its block 3 descends from that. One peer
+/// denies it. The decision builds on block 4 of the chain `kept`, and a third peer shows that header.
+fn copies_the_last_copy(kept: u8, has_proof: bool) -> bool {
     let mut core = shown_a_forgery(FormatVersion::V4);
-    core.on_summons(core.recovery.id, true);
+    let (held, base) = (headers_after(&core, 7), headers_after(&core, kept).remove(3));
+    let mut decision = decision(&core, &[], true);
+    (decision.base.height, decision.base.block) = (base.height, base.hash());
+    core.on_summons(core.recovery.id, Some(&decision));
     deny(&mut core, PEERS[1]);
+    let read = |height: Height| Ok::<_, ()>(held[height.0 as usize - 1].clone());
+    let path = held[2].ancestry_of(Height(1), read).unwrap().unwrap();
+    let proof = Message::Ancestry { height: Height(1), descendant: held[2].clone().into(), path };
+    has_proof.then(|| core.on_frame(PEERS[0], &proof.encode()));
+    core.on_frame(PEERS[0], &Message::Headers(vec![held[3].clone()]).encode());
+    core.on_frame(PEERS[2], &Message::Headers(vec![base]).encode());
     assert!(!takes_the_forgery(&mut core));
     core.now = core.corroboration.questions.values().next().unwrap().until;
-    assert!(!takes_the_forgery(&mut core), "one denial did not stop it");
+    let copies = takes_the_forgery(&mut core);
+    assert!(!core.corroboration.has_copied_on_trust);
+    copies
+}
+
+#[test]
+fn a_machine_that_a_decision_names_copies_from_few_holders_only_the_ancestors_of_its_base() {
+    assert!(!copies_the_last_copy(8, true) && !copies_the_last_copy(7, false), "one denial did not stop it");
+    assert!(copies_the_last_copy(7, true));
 }
 
 /// A known issue. The peers are thieves of the founding keys, and no honest validator is within reach.

@@ -1,5 +1,6 @@
 //! What the validators of a stalled network say and can prove, and what follows for a decision.
 
+mod holders;
 mod report;
 mod risk;
 mod salvage;
@@ -8,6 +9,7 @@ mod soundness;
 #[cfg(test)]
 mod tests;
 mod undone;
+mod verdicts;
 
 use std::collections::BTreeSet;
 
@@ -15,6 +17,7 @@ use switchyard_engine::{EngineStatus, Phase};
 use switchyard_node::survey::View;
 use switchyard_types::*;
 
+pub use self::holders::forgery_text;
 use self::risk::Risk;
 use self::undone::ACCOUNTS_UNSEEN;
 use super::chains::{self, Answer, Asker, Place};
@@ -44,8 +47,12 @@ pub struct Findings {
     disputed: Vec<ValidatorId>,
     /// Chains of epochs that are proved, and whose blocks no validator holds. The furthest is the last.
     lost: Vec<EpochChain>,
-    /// The newest that each validator remembers.
-    eras_remembered: Vec<Era>,
+    /// The chains in each validator's file `epochs` and in its checkpoint.
+    memories: Vec<(ValidatorId, EpochChain)>,
+    /// The folder's.
+    checkpoint: Option<EpochChain>,
+    /// The decision that the holder shows for its newest recovery.
+    carried_out: Option<Approved<Decision>>,
     /// The most accounts that each validator has known of, the highest first.
     accounts: Vec<u32>,
     /// The fault models under which so many remember their chains that an honest one of them was in every quorum, also on
@@ -70,7 +77,9 @@ impl Findings {
         let those = |place| {
             answers.iter().zip(&places).filter(move |(_, its)| **its == place).map(|(answer, _)| answer)
         };
-        for Answer { view: View { validator: holder, engine, .. }, chain, .. } in those(Place::Standing) {
+        for Answer { view: View { validator: holder, engine, .. }, chain, decision, .. } in
+            those(Place::Standing)
+        {
             let Some((certified, certificate)) = chains::header(asker, (*holder, chain), engine.height).await
             else {
                 continue;
@@ -114,7 +123,9 @@ impl Findings {
                 disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
                 strays: strays.into_iter().collect(),
                 lost: chains::lost((&epochs, epoch), known.into_iter()),
-                eras_remembered: answers.iter().map(|answer| answer.remembered.current().era()).collect(),
+                memories: answers.iter().flat_map(Answer::memories).collect(),
+                checkpoint: checkpoint.cloned(),
+                carried_out: decision.clone(),
                 epochs,
                 accounts,
                 past_remembered_under,
@@ -147,6 +158,12 @@ impl Findings {
 
     fn those(&self, condition: impl Fn(&View) -> bool) -> Vec<ValidatorId> {
         self.views.iter().filter(|view| condition(view)).map(|view| view.validator).collect()
+    }
+
+    /// How many validators have come as far as the `lost` chain, by their files or their checkpoints.
+    fn witnesses_of(&self, lost: &EpochChain) -> usize {
+        let witnesses = self.memories.iter().filter(|(_, its)| its.has_era(lost.current().era()));
+        witnesses.map(|(validator, _)| *validator).collect::<ValidatorSet>().len()
     }
 
     /// How far the validator has come, unless the highest certificate has overtaken that.

@@ -13,7 +13,12 @@ impl Findings {
     pub(super) fn with_sealed(&self, undone: Undone, base: Frontier) -> Undone {
         let version = undone.version.max(Some(self.signers.version));
         match version >= Some(FormatVersion::V5) {
-            true => Undone { version, sealed: Some(self.sealed_under(base)), ..undone },
+            true => Undone {
+                version,
+                sealed: Some(self.sealed_under(base)),
+                sole_holders: self.sole_holders(),
+                ..undone
+            },
             false => undone,
         }
     }

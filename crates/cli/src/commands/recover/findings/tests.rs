@@ -30,7 +30,9 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         strays: Vec::new(),
         disputed: Vec::new(),
         lost: Vec::new(),
-        eras_remembered: Vec::new(),
+        memories: Vec::new(),
+        checkpoint: None,
+        carried_out: None,
         accounts: vec![1],
         past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
         receipted: Vec::new(),
@@ -558,10 +560,10 @@ fn known_bug_a_loss_undoes_an_operator_key_that_was_waiting_for_its_epoch_to_end
 fn a_loss_lists_an_activation_that_is_pending_at_its_base() {
     let is_listed = |needed, accepts_loss| {
         let mut views = vec![view(0, 9, 0, 9)];
-        let (active, runs) = (FormatVersion::V3, FormatVersion::V4);
+        let (active, runs) = (FormatVersion::NEWEST, FormatVersion::NEWEST.next());
         views[0].engine.versions = Versions { active, runs, ready: Vec::new(), needed };
         let findings = findings(4, FaultModel::Byzantine, views);
-        findings.text(&findings.draft(accepts_loss, 0)).contains("version 4 is pending")
+        findings.text(&findings.draft(accepts_loss, 0)).contains(&format!("version {runs} is pending"))
     };
     assert_eq!(
         [is_listed(Some(4), true), is_listed(None, true), is_listed(Some(4), false)],
@@ -610,10 +612,9 @@ fn known_bug_no_draft_covers_the_follow_up_of_a_loss_that_has_kept_a_members_key
     assert!(is_covered, "validators refuse the draft");
 }
 
-/// A known issue. Validators build on a sealed loss only for a decision that accepts one too.
+/// Validators build on a sealed loss only for a decision that accepts one too.
 #[test]
-#[should_panic(expected = "the draft passes")]
-fn known_bug_a_draft_without_loss_passes_on_a_half_sealed_loss() {
+fn a_draft_without_loss_is_refused_on_a_half_sealed_loss() {
     let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
     let (first, mut next) = (findings.draft(true, 0), findings.epochs.current().config.clone());
     next.follow_by(&next.clone(), &Digest::ZERO, first.proposal().recovery());
@@ -626,4 +627,40 @@ fn known_bug_a_draft_without_loss_passes_on_a_half_sealed_loss() {
         findings.views[usize::from(its)] = sealer;
     }
     assert!(findings.require_sound(&findings.draft(false, 0)).is_err(), "the draft passes");
+}
+
+/// Every disk ends with block 9 or before, and a lost epoch had so many new `keys`. So many validators hold that block, and
+/// so many more have copied it without proof.
+fn older_than_the_keys(keys: u8, holders: u16, copiers: u16) -> Findings {
+    let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 8, 0, 8)).collect());
+    findings.certified.epoch = EpochNumber(1);
+    findings.lost = vec![chains::tests::answer(20, 0, keys).chain];
+    for validator in 0..holders + copiers {
+        let mut holder = view(validator, 9, 0, 9);
+        holder.engine.frontier.block = findings.certified.hash();
+        holder.engine.has_copied_on_trust = validator >= holders;
+        findings.views[usize::from(validator)] = holder;
+    }
+    findings
+}
+
+#[test]
+fn a_backup_that_only_replaced_keys_certify_needs_more_holders_than_can_lie() {
+    let passes =
+        |(keys, holders, copiers)| older_than_the_keys(keys, holders, copiers).require_witnesses().is_ok();
+    assert_eq!([(2, 1, 0), (2, 1, 3)].map(passes), [false, false], "the forgery passes");
+    assert_eq!([(2, 2, 0), (1, 1, 0)].map(passes), [true, true]);
+}
+
+#[test]
+fn a_decision_on_such_a_backup_names_its_holders_to_every_approver() {
+    use crate::user::motion_file::Business;
+
+    let findings = older_than_the_keys(2, 1, 0);
+    let named = findings.draft(true, 0);
+    assert!(named.describe().contains("rest on the word of: 0"));
+    let mut silent = named.clone();
+    silent.undone.sole_holders.clear();
+    assert_ne!(encode(&silent), encode(&named));
+    assert_eq!([named, silent].map(|its| findings.bears_out(&its)), [true, false]);
 }

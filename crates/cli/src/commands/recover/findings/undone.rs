@@ -11,6 +11,7 @@
 //! | `kept` | The recovery's block restores this key, record or freeze, or has this member retire again. |
 //! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
 //! | `keys` | These members' replaced validator or operator keys are in force again. |
+//! | `forgery` | Only replaced keys have certified the last kept blocks, and only these members hold them. |
 //! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
 //! | `seats` | So many members are left once the leavers have retired again. |
 //! | `protocol` | A switch is undone, and this protocol runs again. |
@@ -92,6 +93,7 @@ impl Findings {
             newcomers: (committee.numbers()..).map_while(key_of).collect(),
             salvage: Salvage::default(),
             sealed: None,
+            sole_holders: Vec::new(),
         };
         self.with_sealed(self.with_salvage(undone, base), base)
     }
@@ -113,17 +115,10 @@ impl Findings {
             .collect()
     }
 
-    /// The lost chains that the file of `decision` must carry: those that other members cannot learn from the validators,
-    /// and those whose operator keys may have to approve it too.
-    pub fn chains_to_show(&self, decision: &Decision) -> impl Iterator<Item = &EpochChain> {
-        self.lost.iter().filter(|lost| {
-            let members = lost.current().committee();
-            let keys = decision.electorate(&self.epochs.electorate()).keys;
-            let replaced =
-                members.validators().filter(|its| keys.get(its.index()) != lost.operators().get(its.index()));
-            replaced.count() + members.liars_max() >= members.quorum(FaultModel::Byzantine)
-                || !self.eras_remembered.contains(&lost.current().era())
-        })
+    /// The chains that the file of a decision carries. Members compare the kept one with their checkpoints, and may be
+    /// unable to learn the lost ones from the validators.
+    pub fn chains_to_show(&self) -> impl Iterator<Item = &EpochChain> {
+        self.lost.iter().chain([&self.epochs]).filter(|its| !its.handoffs().is_empty())
     }
 
     /// Refuses a decision that validators would take for the work of replaced operator keys.
