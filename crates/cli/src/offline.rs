@@ -1,8 +1,9 @@
-//! What the commands share that answer from an archive, without any validator.
+//! What the commands share that answer from an archive, and need no validator.
 
-use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde_json::json;
 use switchyard_archive::{Archive, ArchiveError, Range, SnapshotRef, Store};
 use switchyard_client::{Network, read_checkpoint, read_genesis};
@@ -13,12 +14,16 @@ use switchyard_types::*;
 use crate::commands::audit::auditor::{Auditor, Counted};
 use crate::commands::audit::scratch::Scratch;
 use crate::failure::Failure;
+use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::values::show_time;
 
+/// An archive is often read where no validator is within reach, so they have only so long to tell of a recovery.
+const VALIDATORS_WAIT_MAX: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
 pub struct ArchiveOption {
-    /// Answer from this archive, and ask no validator: a folder, or s3://BUCKET/PREFIX
+    /// Answer from this archive, which needs no validator: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "URL", conflicts_with_all = ["validator", "observer"])]
     pub archive: Option<String>,
 }
@@ -28,18 +33,34 @@ pub struct Offline {
     /// In its short form, if it has one.
     pub genesis: Genesis,
     pub checkpoint: Option<EpochChain>,
+    /// So many validators have said which recoveries they know of.
+    witnesses: usize,
     scratch: Mutex<Arc<Scratch>>,
 }
 
+/// The epochs that the folder's validators prove, and how many have answered. None if it lists no validators.
+async fn ask_validators(options: &NetOptions) -> Option<(EpochChain, usize)> {
+    let client = options.connect().ok()?.with_timeout(VALIDATORS_WAIT_MAX);
+    let ask = |validator| tokio::time::timeout(VALIDATORS_WAIT_MAX, client.knows_last_recovery(validator));
+    let answers = join_all(client.validators().map(ask)).await;
+    Some((client.epochs(), answers.iter().filter(|answer| matches!(answer, Ok(Ok(true)))).count()))
+}
+
 impl Offline {
-    /// It needs only the genesis from the `net` folder, and heeds any checkpoint there.
-    pub fn open(net: &Path, url: &str) -> Result<Self, Failure> {
+    /// It needs only the genesis from the folder. Nothing in an archive tells of a loss that no archiver has noted there, so it
+    /// heeds any checkpoint in the folder, and any recovery that a validator within reach can prove.
+    pub async fn open(options: &NetOptions, url: &str) -> Result<Self, Failure> {
+        let net = &options.net;
         let genesis = read_genesis(&net.join(Network::GENESIS_FILE))?;
         let genesis = genesis.shortened().unwrap_or(genesis);
         crate::protocols::check_genesis(&genesis)?;
         let path = Some(net.join(Network::CHECKPOINT_FILE)).filter(|path| path.exists());
         let checkpoint = path.map(|path| read_checkpoint(&path, &genesis)).transpose()?;
         let known = checkpoint.clone().unwrap_or_else(|| EpochChain::new(&genesis));
+        let (known, witnesses) = match ask_validators(options).await {
+            Some((proved, witnesses)) if known.has_missed_a_recovery_of(&proved) => (proved, witnesses),
+            asked => (known, asked.map_or(0, |(_, witnesses)| witnesses)),
+        };
         let archive = Archive::open_under(&Store::at(url)?, &genesis, &known)?;
         let archive =
             archive.ok_or_else(|| Failure::not_now("behind", format!("{url} holds no block that stands")))?;
@@ -52,7 +73,7 @@ impl Offline {
         switchyard_node::release()
             .require(archive.epochs().current().version)
             .map_err(Failure::newer_format)?;
-        Ok(Self { scratch: Scratch::new(genesis.id())?.into(), archive, genesis, checkpoint })
+        Ok(Self { scratch: Scratch::new(genesis.id())?.into(), archive, genesis, checkpoint, witnesses })
     }
 
     /// A `finality` without signatures needs the handoff of the loss that lists its block.
@@ -65,13 +86,14 @@ impl Offline {
     /// Says what an answer is as of.
     pub fn standing(&self) -> Report {
         let (generation, Header { height, time, .. }) = (self.archive.generation(), self.archive.tip());
-        let time = show_time(*time);
+        let (time, fingerprint, witnesses) =
+            (show_time(*time), self.archive.epochs().fingerprint(), self.witnesses);
         Report::new(
             format!(
-                "The archive ends at block {height}, {time}, in generation {generation}. It cannot know of later \
-                 blocks, or of a later recovery."
+                "The archive ends at block {height}, {time}, in generation {generation}. This holds as of the checkpoint \
+                 with the fingerprint {fingerprint}, and {witnesses} validators were reached who know of no later recovery."
             ),
-            json!({"generation": generation, "archive_height": height, "archive_time": time}),
+            json!({"generation": generation, "archive_height": height, "archive_time": time, "fingerprint": fingerprint, "validators_reached": witnesses}),
         )
     }
 

@@ -67,7 +67,7 @@ pub enum Error {
     /// A recovery gave up blocks that a follower has read. Unless `is_certain`, it was not told its last block, and so only
     /// may have. What it read up to `kept_height` stands, and any later block that stands comes again.
     #[error(
-        "a recovery gave up the blocks after block {kept_height}, and {}. Undo what you took from them, and go on from \
+        "a recovery gave up blocks after block {kept_height}, and {}. Undo all that you took after it, and go on from \
          block {} with {kept_block} as the last block",
         if *is_certain { "some were read" } else { "without the last block's hash, any that were read may be among them" },
         kept_height.next()

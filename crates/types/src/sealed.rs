@@ -91,7 +91,9 @@ impl SealedBlocks {
 
     /// Whether it lists a rival of one of these `blocks`.
     pub(crate) fn misstates(&self, blocks: &[(Height, Digest)]) -> bool {
-        blocks.iter().any(|(height, hash)| matches!(self.at(*height), StandingBlock::Only(its) if its != *hash))
+        blocks
+            .iter()
+            .any(|(height, hash)| matches!(self.at(*height), StandingBlock::Only(its) if its != *hash))
     }
 
     /// Whether `earlier` rules out no block that this list does not.

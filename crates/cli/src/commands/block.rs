@@ -21,7 +21,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     if let Some(url) = &args.source.archive {
-        let offline = Offline::open(&args.net.net, url)?;
+        let offline = Offline::open(&args.net, url).await?;
         let (block, finality) = match args.height {
             Height(0) => (Block { header: offline.genesis.header(), entries: Vec::new() }, None),
             height => offline.archive.block(height).map(|(block, finality)| (block, Some(finality)))?,

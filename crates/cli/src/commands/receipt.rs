@@ -58,7 +58,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         || args.from.map(Scope::Account).or(args.member.map(Scope::Member)).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     if let Some(url) = &args.source.archive {
-        let offline = Offline::open(&args.net.net, url)?;
+        let offline = Offline::open(&args.net, url).await?;
         let report = match &args.renew {
             Some(path) => Prover::Archive(&offline).renew_file(path, destination).await?,
             None => from_archive(&offline, scope(), &args, destination)?,

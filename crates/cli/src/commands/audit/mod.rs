@@ -77,7 +77,7 @@ impl Audit {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     if let Some(url) = &args.source.archive {
-        return archived::run(&Offline::open(&args.net.net, url)?, &args.archived);
+        return archived::run(&Offline::open(&args.net, url).await?, &args.archived);
     }
     let NetOptions { validator: source, timeout, .. } = args.net;
     let client = NetOptions { validator: None, ..args.net }.connect()?;

@@ -53,7 +53,7 @@ fn empty_period() -> Failure {
 
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     if let Some(url) = &args.source.archive {
-        let offline = Offline::open(&args.net.net, url)?;
+        let offline = Offline::open(&args.net, url).await?;
         let holder = args.holder.among(offline.archive.epochs().current().committee())?;
         return archived::run(
             &offline,

@@ -291,10 +291,14 @@ fn what_a_recovery_gives_up_is_marked_and_never_overwritten() {
     let undone = "receipt --from 0 --name n500 --archive vault";
     assert!(folder.run(undone).exit >= 3, "the archiver has noted the recovery");
     fs::rename(folder.path("vault/recoveries"), folder.path("noted")).unwrap();
+    assert!(folder.run(undone).exit >= 3, "the validators have told of the recovery");
+    fs::rename(folder.path("network.toml"), folder.path("addresses")).unwrap();
     let stale = folder.run(undone).done();
+    assert_eq!(stale["validators_reached"], 0);
     fs::rename(folder.path("decision.checkpoint.json"), folder.path("checkpoint.json")).unwrap();
     assert!(folder.run(undone).exit >= 3);
     fs::remove_file(folder.path("checkpoint.json")).unwrap();
+    fs::rename(folder.path("addresses"), folder.path("network.toml")).unwrap();
     fs::rename(folder.path("noted"), folder.path("vault/recoveries")).unwrap();
 
     let before = Vec::from_iter(

@@ -45,7 +45,9 @@ impl Core {
         self.corroboration.take_word(source.0, place, Some(landmark));
         let questions = &self.corroboration.questions;
         let is_same = |its: &Question| (its.place, its.landmark) == (place, landmark);
-        if let Some(grounds) = questions.values().filter(|its| is_same(its)).filter_map(|its| self.grounds(its)).max() {
+        if let Some(grounds) =
+            questions.values().filter(|its| is_same(its)).filter_map(|its| self.grounds(its)).max()
+        {
             return self.rely_on(grounds);
         }
         if questions.get(&source).is_none_or(|last| last.verdict.is_some()) {
@@ -56,7 +58,8 @@ impl Core {
                 self.outbox.send_to(peer, &request);
             }
             let (until, denied) = (self.now + patience(&self.peers) * 4, ValidatorSet::default());
-            let question = Question { place, landmark, until, confirmed, denied, descendant: None, verdict: None };
+            let question =
+                Question { place, landmark, until, confirmed, denied, descendant: None, verdict: None };
             if let Some(grounds) = self.grounds(&question) {
                 return self.rely_on(grounds);
             }
@@ -123,9 +126,12 @@ impl Core {
             return Some(Grounds::Proof);
         }
         // No header commits to the blocks of versions 1 and 2, and the hole in a standstill's log parts its blocks from its handoffs.
-        let has_no_proof = self.furthest_epochs().signers(question.place.0).is_ok_and(|its| its.version < FormatVersion::V3);
-        let is_in_standstill = || self.recovery.is_drafted && self.lineages.standstills().any(|its| agrees(&its));
-        (has_no_proof && is_last_copy || (has_no_proof || is_in_standstill()) && is_alone()).then_some(Grounds::Trust)
+        let has_no_proof =
+            self.furthest_epochs().signers(question.place.0).is_ok_and(|its| its.version < FormatVersion::V3);
+        let is_in_standstill =
+            || self.recovery.is_drafted && self.lineages.standstills().any(|its| agrees(&its));
+        (has_no_proof && is_last_copy || (has_no_proof || is_in_standstill()) && is_alone())
+            .then_some(Grounds::Trust)
     }
 
     /// Whether no member that is out of reach can be waited for. The drafter of a recovery has given up on the silent ones,

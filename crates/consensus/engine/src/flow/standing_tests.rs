@@ -544,11 +544,17 @@ fn known_bug_a_liar_that_poses_as_a_standstill_has_its_forgery_copied() {
 
 /// Blocks 1 to 4 of the chain whose first is told apart by `mark`.
 fn headers_after(core: &Core, mark: u8) -> Vec<Header> {
-    let (mut peaks, mut headers) = (Peaks::default(), vec![certify(core, (Round(0), 1), Digest([mark; 32]), mark).header]);
+    let (mut peaks, mut headers) =
+        (Peaks::default(), vec![certify(core, (Round(0), 1), Digest([mark; 32]), mark).header]);
     peaks.add_parent(Height(1), headers[0].parent);
     for height in (2..=4).map(Height) {
         let parent = headers[headers.len() - 1].hash();
-        headers.push(Header { height, parent, extensions: peaks.add_parent(height, parent), ..headers[0].clone() });
+        headers.push(Header {
+            height,
+            parent,
+            extensions: peaks.add_parent(height, parent),
+            ..headers[0].clone()
+        });
     }
     headers
 }

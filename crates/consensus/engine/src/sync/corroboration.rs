@@ -62,7 +62,10 @@ impl Corroboration {
     }
 
     pub fn take_ancestry(&mut self, peer: ValidatorId, height: Height, descendant: &Header, path: &[Digest]) {
-        let asked = self.questions.iter_mut().filter(|((source, _), its)| (*source, its.landmark.height) == (peer, height));
+        let asked = self
+            .questions
+            .iter_mut()
+            .filter(|((source, _), its)| (*source, its.landmark.height) == (peer, height));
         for (_, question) in asked {
             if descendant.descends_from_block(height, question.landmark.block, path) {
                 question.descendant = Some(descendant.hash());

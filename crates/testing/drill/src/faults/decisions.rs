@@ -50,7 +50,10 @@ impl Stage {
         self.wait(CATCHING_UP)?;
         let began = self.scene.recorder.now();
         let file = format!("decision-{}.json", began.0);
-        self.command(&format!("propose {file} {}", if may_lose { "--accept-loss --trust-backups" } else { "" }))?;
+        self.command(&format!(
+            "propose {file} {}",
+            if may_lose { "--accept-loss --trust-backups" } else { "" }
+        ))?;
         for member in 0..self.scene.committee().quorum(FaultModel::Byzantine) {
             self.command(&format!("approve {file} --member {member} --accept-risk"))?;
         }

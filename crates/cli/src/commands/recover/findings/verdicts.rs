@@ -85,6 +85,7 @@ impl Findings {
         };
         Base {
             newest: (base.height, base.block),
+            blocks: path.iter().map(|its| (its.height, its.hash())).collect(),
             losses: path.iter().filter_map(|its| its.next_epoch.as_ref()?.recovery()?.loss).collect(),
             seal_left_out: self.frontier_of(view).filter(is_left_out).map(|seal| seal.height),
         }

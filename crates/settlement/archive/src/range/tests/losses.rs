@@ -101,14 +101,15 @@ fn one_damaged_note_brings_no_undone_block_back() {
     assert_eq!((archive.tip().height, archive.flaws().len()), (Height(1), 1));
 }
 
-/// A known issue. The archive is byte for byte what it would be without the loss.
+/// The archive is byte for byte what it would be without the loss, so only its reader can know of that.
 #[test]
-#[should_panic(expected = "the archive shows an undone block")]
-fn known_bug_an_archive_that_no_archiver_has_reached_since_a_loss_shows_what_it_undid() {
+fn an_archive_that_no_archiver_has_reached_since_a_loss_answers_as_of_what_its_reader_knows() {
     let commits = chain(&[1, 2]);
-    let (archive, _folder) = archive_of(&commits);
-    assert!(archive.index().unwrap().head.end.check(&ended_after(&commits[0], None)).is_err());
-    assert!(archive.block(Height(2)).is_err(), "the archive shows an undone block");
+    let ((archive, _folder), recovered) = (archive_of(&commits), ended_after(&commits[0], None));
+    assert_eq!(archive.epochs().fingerprint(), EpochChain::new(&genesis()).fingerprint());
+    let informed = archive.under(&recovered).unwrap().unwrap();
+    assert_eq!(informed.epochs().fingerprint(), recovered.fingerprint());
+    assert_eq!([1, 2].map(|height| informed.block(Height(height)).is_ok()), [true, false]);
 }
 
 /// One commit for the blocks of all these, with the last one's certificate.
