@@ -15,4 +15,4 @@ A block in the very commit of an undone one is joined to the next standing commi
 The three expected failures in `losses.rs` became tests. That also removed the code by which an archiver listed a fill again after a loss.
 
 **What is left.** A block may share its only certificate with a rival of the base, while the archive lacks the recovery's commit. A proof of finality needs every header from that block to a standing certificate, and the base's header is then nowhere in the archive. So no reader could give its receipts.
-`known_bug_a_block_that_shares_its_certificate_with_a_rival_of_a_missing_base_is_out_of_reach` shows it. Validators that prune behind the archive keep such a block until the archive can give it.
+`known_bug_a_block_that_shares_its_certificate_with_a_rival_of_an_old_losses_base_is_out_of_reach` shows it. Validators that prune behind the archive keep such a block until the archive can give it.

@@ -25,6 +25,9 @@ pub struct Config {
     /// Where this was read from. A running validator follows changes to it.
     #[serde(skip)]
     pub file: Option<PathBuf>,
+    /// As `node --trust-backups` gives it, for one start.
+    #[serde(skip)]
+    pub trusts_backups: bool,
     /// This member's number. The founders count from 0, in the order of the genesis.
     pub validator: ValidatorId,
     /// The network's genesis file, in its long form. The validator also reads any `checkpoint.json` beside it.
@@ -141,6 +144,7 @@ impl Config {
     pub fn new(validator: ValidatorId, genesis: PathBuf, peers: Vec<String>, listen: Listen) -> Self {
         Self {
             file: None,
+            trusts_backups: false,
             validator,
             genesis,
             key: "validator.key".into(),

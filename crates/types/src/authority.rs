@@ -110,11 +110,15 @@ impl EpochChain {
     /// Whether a certificate of these `signers` proves nothing by itself any more: the keys that this chain has retired
     /// make a quorum with those of the members who can lie, or its checkpoint has stopped believing them.
     pub fn has_outlived(&self, signers: &Signers) -> bool {
+        signers.epoch < self.trusted_from() || self.can_retired_keys_certify(signers)
+    }
+
+    /// The first of those two cases.
+    pub fn can_retired_keys_certify(&self, signers: &Signers) -> bool {
         let present = self.current();
         let is_retired = |signer: &ValidatorId| present.key_of(*signer) != signers.key_of(*signer);
         let retired = || signers.committee().validators().filter(is_retired).count();
-        signers.epoch < present.epoch
-            && (signers.epoch < self.trusted_from() || retired() + self.liars_max() >= signers.quorum())
+        signers.epoch < present.epoch && retired() + self.liars_max() >= signers.quorum()
     }
 
     /// Whether a recovery could go back to where `leaver` had a seat, and need no present member besides `me`.

@@ -24,10 +24,14 @@ pub struct Args {
     /// crash-only protocol it stands in for the last missing peer's answer. A false word can fork the chain
     #[arg(long)]
     vouch: bool,
+    /// Copy blocks that only replaced keys have certified on the word of their few holders, where no hashes prove them. A
+    /// liar among those can have it copy a forgery
+    #[arg(long)]
+    trust_backups: bool,
 }
 
 pub fn run(args: Args) -> Result<Report, Failure> {
-    serve(|| switchyard_node::run(&args.config, args.vouch))
+    serve(|| switchyard_node::run(&args.config, args.vouch, args.trust_backups))
 }
 
 /// Runs a validator or an observer, which starts its own threads and runtime.

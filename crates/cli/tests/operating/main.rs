@@ -18,6 +18,7 @@ mod members;
 mod night;
 mod observers;
 mod old_backups;
+mod old_backups;
 mod old_jobs;
 mod old_machines;
 mod old_settlements;

@@ -32,6 +32,8 @@ pub struct Config {
     pub secret: u128,
     /// The operator's word that this disk is current, in place of the last peer's answer in a crash epoch.
     pub vouched: bool,
+    /// The operator lets it copy blocks of replaced keys on the word of their few holders, where no ancestry proves them.
+    pub trusts_backups: bool,
     /// This machine's clock at the start.
     pub wall_clock: Timestamp,
 }

@@ -68,7 +68,8 @@ fn not_copied(findings: &Findings, sources: &[View], laggards: &[View]) -> Failu
         list(&behind)
     );
     if laggards.iter().any(hears_a_source) {
-        message += ". Leave each running as it is, and propose again";
+        message += ". Leave each running as it is, and propose again. If replaced keys have certified that block, \
+                    they copy it only once they are started with --trust-backups";
         return Failure::not_now("not_enough_validators", message).with("behind", behind);
     }
     if !other_key.is_empty() {

@@ -33,6 +33,7 @@ fn laggard_from(height: Height, edit: impl Fn(Genesis) -> Genesis, checkpoint: O
         release: Build::THIS,
         secret: 2,
         vouched: false,
+        trusts_backups: false,
         wall_clock: Timestamp(0),
     };
     let genesis = edit(KEYS.genesis(committee, name, model, Timestamp(0)));

@@ -11,7 +11,7 @@ const ANCESTRY_WIRE: u16 = 9;
 /// Why a certificate of replaced keys is believed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Grounds {
-    /// Its holder cannot have any proof, and nobody else has the block.
+    /// This validator's operator trusts the few that hold the block.
     Trust,
     Proof,
 }
@@ -118,20 +118,22 @@ impl Core {
         let agrees = |peer: &ValidatorId| question.confirmed.contains(*peer);
         let witnesses = || self.peers.others().filter(has_passed);
         let (agreeing, liars_max) = (witnesses().filter(agrees).count(), self.furthest_epochs().liars_max());
-        let is_alone = || agreeing > 0 && agreeing == witnesses().count() && self.hears_all_holders();
+        if agreeing > liars_max {
+            return Some(Grounds::Proof);
+        }
+        let is_alone = agreeing > 0 && agreeing == witnesses().count() && self.hears_all_holders();
         // A liar must not keep the last copy from a recovery.
         let is_last_copy =
             self.recovery.is_summoned && self.now >= question.until && question.denied.len() <= liars_max;
-        if agreeing > liars_max || (is_last_copy || is_alone()) && self.has_ancestry(question) {
-            return Some(Grounds::Proof);
+        // A checkpoint stops believing an epoch after any new key, also if too few are replaced to forge anything.
+        let is_beyond_forgers = || {
+            let epochs = self.furthest_epochs();
+            epochs.signers(question.place.0).is_ok_and(|its| !epochs.can_retired_keys_certify(&its))
+        };
+        match is_alone || is_last_copy {
+            true if self.has_ancestry(question) || is_beyond_forgers() => Some(Grounds::Proof),
+            is_needed => (is_needed && self.config.trusts_backups).then_some(Grounds::Trust),
         }
-        // No header commits to the blocks of versions 1 and 2, and the hole in a standstill's log parts its blocks from its handoffs.
-        let has_no_proof =
-            self.furthest_epochs().signers(question.place.0).is_ok_and(|its| its.version < FormatVersion::V3);
-        let is_in_standstill =
-            || self.recovery.is_drafted && self.lineages.standstills().any(|its| agrees(&its));
-        (has_no_proof && is_last_copy || (has_no_proof || is_in_standstill()) && is_alone())
-            .then_some(Grounds::Trust)
     }
 
     /// Whether no member that is out of reach can be waited for. The drafter of a recovery has given up on the silent ones,

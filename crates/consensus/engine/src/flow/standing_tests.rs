@@ -499,47 +499,39 @@ fn a_peer_that_does_not_answer_bears_out_no_forgery_by_replaced_keys() {
     }
 }
 
-/// Whether it copies from the first peer, which alone is ahead, if so many of the others are `silent`.
-fn copies_from_a_lone_holder(silent: usize, is_drafted: bool) -> bool {
+/// Whether it copies from the first peer, which alone is ahead and says that it stands still, if so many of the others are
+/// `silent`.
+fn copies_from_a_lone_holder(silent: usize, is_drafted: bool, trusts_backups: bool) -> bool {
     let mut core = shown_a_forgery(FormatVersion::V4);
+    let position = core.peers[PEERS[0]].position;
+    hear(&mut core, PEERS[0], position, Lineage { stands_still: true, attests: true, ..Lineage::default() });
     PEERS[1..].iter().for_each(|peer| hear_attestation(&mut core, *peer, true));
     PEERS[1..1 + silent].iter().for_each(|peer| core.on_link(*peer, None));
     if is_drafted {
         core.on_summons(core.recovery.id, None);
     }
-    takes_the_forgery(&mut core)
-}
-
-#[test]
-fn a_lone_holders_word_bears_out_no_replaced_keys_although_all_the_others_are_behind() {
-    for (silent, is_drafted) in [(0, false), (0, true), (1, true)] {
-        assert!(!copies_from_a_lone_holder(silent, is_drafted));
-    }
-}
-
-/// It has a draft, and the first peer alone is ahead and stands still. So many of the others are `silent`.
-fn copies_from_a_standstill(silent: usize) -> bool {
-    let mut core = shown_a_forgery(FormatVersion::V4);
-    let position = core.peers[PEERS[0]].position;
-    hear(&mut core, PEERS[0], position, Lineage { stands_still: true, ..Lineage::default() });
-    PEERS[1..].iter().for_each(|peer| hear_attestation(&mut core, *peer, true));
-    PEERS[1..1 + silent].iter().for_each(|peer| core.on_link(*peer, None));
-    core.on_summons(core.recovery.id, None);
+    core.config.trusts_backups = trusts_backups;
     let copies = takes_the_forgery(&mut core);
     assert_eq!(core.corroboration.has_copied_on_trust, copies);
     copies
 }
 
 #[test]
-fn a_draft_excuses_silent_members_only_beside_a_quorum() {
-    assert_eq!([1, 2].map(copies_from_a_standstill), [true, false]);
+fn a_lone_holders_word_bears_out_no_replaced_keys_although_all_the_others_are_behind() {
+    for (silent, is_drafted) in [(0, false), (0, true), (1, true)] {
+        assert!(!copies_from_a_lone_holder(silent, is_drafted, false));
+    }
 }
 
-/// A known issue. The holder of the last copy of a block could say the same, and can prove no more.
 #[test]
-#[should_panic(expected = "its word made it copy")]
-fn known_bug_a_liar_that_poses_as_a_standstill_has_its_forgery_copied() {
-    assert!(!copies_from_a_standstill(0), "its word made it copy");
+fn a_trusted_lone_holder_bears_out_replaced_keys_only_if_all_the_others_are_behind() {
+    let copies = |silent| copies_from_a_lone_holder(silent, false, true);
+    assert_eq!([0, 1, 2].map(copies), [true, false, false]);
+}
+
+#[test]
+fn a_draft_excuses_silent_members_only_beside_a_quorum() {
+    assert_eq!([1, 2].map(|silent| copies_from_a_lone_holder(silent, true, true)), [true, false]);
 }
 
 /// Blocks 1 to 4 of the chain whose first is told apart by `mark`.

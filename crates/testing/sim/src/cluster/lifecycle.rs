@@ -201,6 +201,7 @@ impl Cluster {
                 .map(|id| (id, std::time::Duration::ZERO)),
             secret: machine as u128,
             vouched: std::mem::take(&mut self.machines[machine].vouched),
+            trusts_backups: false,
             wall_clock: self.wall_clock(machine),
         }
     }

@@ -17,7 +17,7 @@ impl Findings {
             lost.has_every_era_of(&self.epochs)
                 && lost.handoffs().iter().any(|its| [its.header.hash(), its.header.parent].contains(&block))
         };
-        let doubting = self.lost.iter().filter(|lost| (*lost).clone().unpinned().has_outlived(&signers));
+        let doubting = self.lost.iter().filter(|lost| lost.can_retired_keys_certify(&signers));
         let Some(liars_max) = doubting.filter(|lost| !is_pinned(lost)).map(EpochChain::liars_max).max()
         else {
             return Vec::new();
