@@ -23,10 +23,10 @@ fn a_backup_that_one_member_holds_is_named_as_a_risk_and_copied_only_by_its_ance
     copy(&doomed.net.folder, "validator-0/data", "backup-0");
     doomed.net.start_all();
     doomed.pay(8);
-    (2..4).for_each(|member| rekey(&mut doomed, member));
+    (0..2).for_each(|member| rekey(&mut doomed, member));
     await_noted(&doomed, &ALL, |handoffs, _| handoffs.len() >= 2);
     doomed.net.processes.kill_all();
-    (2..4).for_each(|member| swap_keys(&doomed, member));
+    (0..2).for_each(|member| swap_keys(&doomed, member));
     doomed.restore(&ALL);
 
     let (folder, propose) = (&doomed.net.folder, "recover propose decision.json --accept-loss");
