@@ -11,7 +11,7 @@ from vectors import vectors
 
 import switchyard
 from switchyard.verifier import Epochs, Genesis, NewerFormat, ProofError, check_receipt
-from switchyard.verifier.chain import Era, Handoff
+from switchyard.verifier.chain import Era, Finality, Handoff
 from switchyard.verifier.crypto import Purpose, digest, signed_bytes
 from switchyard.verifier.encoding import decode, listed, uint
 
@@ -118,3 +118,28 @@ def test_an_unknown_outcome_asks_for_an_upgrade_and_is_not_called_false() -> Non
         check_receipt(Genesis(fields), newer)
     with pytest.raises(switchyard.Unanswered, match="upgrade this program"):
         switchyard.check_receipt(switchyard.Genesis(fields), newer)
+
+
+def test_a_loss_rules_out_the_rivals_of_the_blocks_that_it_lists() -> None:
+    case = vectors("epochs")["raft"]
+    genesis, true = Genesis(case["genesis"]), bytes.fromhex(case["handoff"])
+    end = decode(true, Handoff.read)
+    height = end.header.height + 9
+    block = replace(end.header, height=height - 3, next_epoch=None, hash=bytes([7] * 32))
+    unsigned = Finality((block,), replace(end.certificate, signatures=()))
+
+    def under_a_loss(unlisted: int, hashes: list[bytes]) -> Epochs:
+        """The list begins just above the block before `block`."""
+        sealed = uint(height - 4, 8) + bytes(32) + uint(unlisted, 4) + listed(hashes)
+        extension = listed([uint(12, 2) + uint(len(sealed), 4) + sealed])
+        epochs = Epochs(genesis)
+        epochs.extend(resealed(genesis, true, lambda header: header[:-4] + extension))
+        loss = epochs._handoffs[0]
+        epochs._handoffs[0] = replace(loss, header=replace(loss.header, height=height))
+        return epochs
+
+    under_a_loss(0, [block.hash, bytes(32), bytes(32)]).check_finality(unsigned)
+    with pytest.raises(ProofError, match="given block"):
+        under_a_loss(0, [bytes(32)] * 3).check_finality(unsigned)
+    with pytest.raises(ProofError, match="only sealed"):
+        under_a_loss(1, [bytes(32)] * 2).check_finality(unsigned)

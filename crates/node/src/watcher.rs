@@ -220,7 +220,10 @@ impl Live {
         self.listed_peers.send_replace(config.peers.clone());
         self.send_peers(&sources.roster);
         let rest = |config: &Config| {
-            (config.api_tls.is_some(), Config { peers: Vec::new(), api_tls: None, ..config.clone() })
+            (
+                config.api_tls.is_some(),
+                Config { peers: Vec::new(), api_tls: None, trusts_backups: false, ..config.clone() },
+            )
         };
         if rest(&config) == rest(first) { Ok(()) } else { Err("a changed setting needs a restart".into()) }
     }

@@ -111,7 +111,9 @@ class Epochs:
         )
         require(bool(headers) and linked, "the headers do not form a chain")
         newest = headers[-1]
-        is_listed = any(hashes.get(newest.height) == newest.hash for _, hashes, _ in self._losses_over(newest))
+        is_listed = any(
+            hashes.get(newest.height) == newest.hash for _, hashes, _ in self._losses_over(newest)
+        )
         if finality.certificate.signatures or not is_listed:
             self._check(newest, finality.certificate, finality.ancestry)
 
@@ -126,7 +128,10 @@ class Epochs:
         require(kept in (None, header.hash), f"a loss has given block {height} up")
         if kept is None and any(height in left_out for _, _, left_out in losses):
             is_ancestor = any(descends_from(end, header, ancestry) for end, _, _ in losses)
-            require(is_ancestor, f"a loss has kept a block {height} that was only sealed, and this may be its rival")
+            require(
+                is_ancestor,
+                f"a loss has kept a block {height} that was only sealed, and this may be its rival",
+            )
 
     def _index_of(self, number: int) -> int:
         require(number >= 1, "there is no epoch 0")
