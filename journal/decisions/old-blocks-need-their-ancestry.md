@@ -18,7 +18,7 @@ Honest validators now copy no forgery before the draft, so counting holders mean
 | Build on the highest block that enough members hold | The holders of later blocks refuse that, and it may give up true receipts. `--without` does it on purpose. |
 
 **What we had missed.** Two kinds of block have no proof: those of versions 1 and 2, and those before the hole in a standstill's log, which must be copied before the draft. We first kept the old rule for them, but any liar can say that it stands still, and send a draft.
-So they are copied on one member's word only if the validator's operator starts it with `--trust-backups`. Such a validator says so in its status, and does not count as a holder.
+So they are copied on one member's word only if the validator's operator starts it with `--trust-backups`. We tried not to count such a validator as a holder, but it bears the blocks out for the next laggard, and forgets at a restart how it got them. So the option is that member's word for them.
 
 **What it costs.** Each stretch of replaced keys takes its source a few dozen reads of headers. A lone holder on release 0.8.0 cannot give the proof, and must be upgraded first. Backups that were taken at different times now need the option, if a third of the keys were replaced after them.
 

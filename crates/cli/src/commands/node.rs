@@ -24,8 +24,8 @@ pub struct Args {
     /// crash-only protocol it stands in for the last missing peer's answer. A false word can fork the chain
     #[arg(long)]
     vouch: bool,
-    /// Copy blocks that only replaced keys have certified on the word of their few holders, where no hashes prove them. A
-    /// liar among those can have it copy a forgery
+    /// Copy blocks that only replaced keys have certified on the word of their few holders, where no hashes prove them. This
+    /// validator then vouches for them too, so a liar among those holders can get a forgery into a recovery
     #[arg(long)]
     trust_backups: bool,
 }

@@ -67,10 +67,6 @@ fn recover_from_a_standstill_before_new_keys(size: u16, are_new_machines: bool) 
         await_stall_from(&net.folder, &ALL, &kept);
     }
     let propose = "recover propose decision.json --accept-loss --next-account 100";
-    if !are_new_machines {
-        net.folder.run(propose).fails(3, "too few members hold it to rule out a forgery: 0.");
-    }
-    let propose = &format!("{propose} --trust-backups");
     net.folder.run(propose).fails(3, "in a standstill, and seal nothing: 0");
     let has_copied = |row: &Value| row["height"].as_u64() >= kept.as_u64();
     let rows = |status: &Value| status["validators"].as_array().unwrap()[..running.into()].to_vec();

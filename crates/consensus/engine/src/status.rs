@@ -106,9 +106,6 @@ pub struct EngineStatus {
     /// The encoded headers that only its seal covers, newest first and in hexadecimal. They prove which of the other
     /// validators' seals lie under its own.
     pub sealed_headers: Vec<String>,
-    /// Since its start it has copied blocks of replaced keys without proof, so it is no witness for them.
-    #[serde(default)]
-    pub has_copied_on_trust: bool,
     /// It follows only because it has sealed a decision without loss, and so still has its own disk.
     pub follows_intact: bool,
     /// The next members, if it has sealed a block that changes them and has seen no certificate for that.

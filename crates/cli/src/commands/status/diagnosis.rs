@@ -164,7 +164,6 @@ pub fn sample_status() -> EngineStatus {
     EngineStatus {
         sealed_members: None,
         sealed_headers: Vec::new(),
-        has_copied_on_trust: false,
         follows_intact: false,
         frontier: Frontier {
             round: Round(0),

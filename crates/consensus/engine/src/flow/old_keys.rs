@@ -8,14 +8,6 @@ use crate::wire::{Landmark, Offer, Request, handoffs_in};
 /// The first wire version that has [`Request::Ancestry`] and [`Request::Headers`].
 const ANCESTRY_WIRE: u16 = 9;
 
-/// Why a certificate of replaced keys is believed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Grounds {
-    /// This validator's operator trusts the few that hold the block.
-    Trust,
-    Proof,
-}
-
 impl Core {
     /// The furthest that this validator knows the chain that stands.
     pub(super) fn furthest_epochs(&self) -> &EpochChain {
@@ -45,10 +37,8 @@ impl Core {
         self.corroboration.take_word(source.0, place, Some(landmark));
         let questions = &self.corroboration.questions;
         let is_same = |its: &Question| (its.place, its.landmark) == (place, landmark);
-        if let Some(grounds) =
-            questions.values().filter(|its| is_same(its)).filter_map(|its| self.grounds(its)).max()
-        {
-            return self.rely_on(grounds);
+        if questions.values().any(|its| is_same(its) && self.is_borne_out(its)) {
+            return true;
         }
         if questions.get(&source).is_none_or(|last| last.verdict.is_some()) {
             let others = questions.values().filter(|its| is_same(its)).flat_map(|its| its.confirmed.iter());
@@ -60,8 +50,8 @@ impl Core {
             let (until, denied) = (self.now + patience(&self.peers) * 4, ValidatorSet::default());
             let question =
                 Question { place, landmark, until, confirmed, denied, descendant: None, verdict: None };
-            if let Some(grounds) = self.grounds(&question) {
-                return self.rely_on(grounds);
+            if self.is_borne_out(&question) {
+                return true;
             }
             self.ask_for_ancestry(source.0, &question);
             self.corroboration.questions.insert(source, question);
@@ -78,11 +68,6 @@ impl Core {
             Some(end) => end.slot.round.is_decided() == seal.slot.round.is_decided(),
             None => !seal.slot.round.is_decided() && epochs.signers(epoch).is_ok_and(is_plain),
         }
-    }
-
-    fn rely_on(&mut self, grounds: Grounds) -> bool {
-        self.corroboration.has_copied_on_trust |= grounds == Grounds::Trust;
-        true
     }
 
     /// The first handoff after the `question`'s block that is known.
@@ -110,7 +95,7 @@ impl Core {
         blocks.any(|block| handoff == Some(block) || self.corroboration.is_kept(&block))
     }
 
-    fn grounds(&self, question: &Question) -> Option<Grounds> {
+    fn is_borne_out(&self, question: &Question) -> bool {
         let has_passed = |peer: &ValidatorId| {
             let position = self.peers[*peer].position;
             (position.epoch, position.sequence) >= question.place && self.peers.is_live(self.now, *peer)
@@ -119,7 +104,7 @@ impl Core {
         let witnesses = || self.peers.others().filter(has_passed);
         let (agreeing, liars_max) = (witnesses().filter(agrees).count(), self.furthest_epochs().liars_max());
         if agreeing > liars_max {
-            return Some(Grounds::Proof);
+            return true;
         }
         let is_alone = agreeing > 0 && agreeing == witnesses().count() && self.hears_all_holders();
         // A liar must not keep the last copy from a recovery.
@@ -130,10 +115,8 @@ impl Core {
             let epochs = self.furthest_epochs();
             epochs.signers(question.place.0).is_ok_and(|its| !epochs.can_retired_keys_certify(&its))
         };
-        match is_alone || is_last_copy {
-            true if self.has_ancestry(question) || is_beyond_forgers() => Some(Grounds::Proof),
-            is_needed => (is_needed && self.config.trusts_backups).then_some(Grounds::Trust),
-        }
+        (is_alone || is_last_copy)
+            && (self.has_ancestry(question) || is_beyond_forgers() || self.config.trusts_backups)
     }
 
     /// Whether no member that is out of reach can be waited for. The drafter of a recovery has given up on the silent ones,
@@ -151,7 +134,7 @@ impl Core {
     /// part of the chain, this validator takes a snapshot.
     pub(super) fn settle_questions(&mut self) {
         let open = self.corroboration.questions.iter().filter(|(_, its)| its.verdict.is_none());
-        let judged = open.map(|(source, its)| (*source, self.grounds(its).is_some(), self.now >= its.until));
+        let judged = open.map(|(source, its)| (*source, self.is_borne_out(its), self.now >= its.until));
         for ((peer, shown), is_true, _) in
             Vec::from_iter(judged.filter(|(_, is_true, is_over)| *is_true || *is_over))
         {

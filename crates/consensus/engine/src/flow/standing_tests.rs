@@ -511,9 +511,7 @@ fn copies_from_a_lone_holder(silent: usize, is_drafted: bool, trusts_backups: bo
         core.on_summons(core.recovery.id, None);
     }
     core.config.trusts_backups = trusts_backups;
-    let copies = takes_the_forgery(&mut core);
-    assert_eq!(core.corroboration.has_copied_on_trust, copies);
-    copies
+    takes_the_forgery(&mut core)
 }
 
 #[test]
@@ -568,9 +566,7 @@ fn copies_the_last_copy(kept: u8, has_proof: bool) -> bool {
     core.on_frame(PEERS[2], &Message::Headers(vec![base]).encode());
     assert!(!takes_the_forgery(&mut core));
     core.now = core.corroboration.questions.values().next().unwrap().until;
-    let copies = takes_the_forgery(&mut core);
-    assert!(!core.corroboration.has_copied_on_trust);
-    copies
+    takes_the_forgery(&mut core)
 }
 
 #[test]

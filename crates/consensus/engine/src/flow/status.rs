@@ -66,7 +66,6 @@ impl Core {
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
             sealed_headers: self.sealed_headers(),
-            has_copied_on_trust: self.corroboration.has_copied_on_trust,
             follows_intact: self.recovery.follows_intact && self.recovery.amnesia().is_some(),
             sealed_members: self.sealed_members(),
             turn: self.chain.turn_at(self.frontier()),

@@ -36,8 +36,6 @@ pub struct Corroboration {
     pub base: Option<Frontier>,
     /// The hashes of the blocks that this decision keeps, as far as they are known.
     kept: BTreeSet<Digest>,
-    /// It has copied blocks that nothing proves but the word of members who could all be lying.
-    pub has_copied_on_trust: bool,
 }
 
 impl Corroboration {

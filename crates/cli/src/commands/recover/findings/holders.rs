@@ -25,7 +25,7 @@ impl Findings {
         let has_it = |view: &View| {
             view.engine.frontier.block == block || sealed_headers(view).any(|header| header.parent == block)
         };
-        let witnesses = self.those(|view| has_it(view) && !view.engine.has_copied_on_trust);
+        let witnesses = self.those(has_it);
         match () {
             _ if self.certified.height == Height(0) || witnesses.len() > liars_max => Vec::new(),
             _ if witnesses.is_empty() => vec![self.holder],

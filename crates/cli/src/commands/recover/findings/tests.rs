@@ -9,6 +9,7 @@ use crate::commands::status::sample_status;
 fn view(validator: u16, certified: u64, round: u64, sealed: u64) -> View {
     let mut engine = EngineStatus { height: Height(certified), phase: Phase::Voting, ..sample_status() };
     let (round, sequence, height) = (Round(round), Sequence(sealed), Height(sealed));
+    engine.versions.runs = FormatVersion::NEWEST;
     engine.frontier = Frontier { round, sequence, height, ..engine.frontier };
     View { validator: ValidatorId(validator), node: Default::default(), engine }
 }
@@ -629,16 +630,14 @@ fn a_draft_without_loss_is_refused_on_a_half_sealed_loss() {
     assert!(findings.require_sound(&findings.draft(false, 0)).is_err(), "the draft passes");
 }
 
-/// Every disk ends with block 9 or before, and a lost epoch had so many new `keys`. So many validators hold that block, and
-/// so many more have copied it without proof.
-fn older_than_the_keys(keys: u8, holders: u16, copiers: u16) -> Findings {
+/// Every disk ends with block 9 or before, and a lost epoch had so many new `keys`. So many validators hold that block.
+fn older_than_the_keys(keys: u8, holders: u16) -> Findings {
     let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 8, 0, 8)).collect());
     findings.certified.epoch = EpochNumber(1);
     findings.lost = vec![chains::tests::answer(20, 0, keys).chain];
-    for validator in 0..holders + copiers {
+    for validator in 0..holders {
         let mut holder = view(validator, 9, 0, 9);
         holder.engine.frontier.block = findings.certified.hash();
-        holder.engine.has_copied_on_trust = validator >= holders;
         findings.views[usize::from(validator)] = holder;
     }
     findings
@@ -646,17 +645,16 @@ fn older_than_the_keys(keys: u8, holders: u16, copiers: u16) -> Findings {
 
 #[test]
 fn a_backup_that_only_replaced_keys_certify_needs_more_holders_than_can_lie() {
-    let passes =
-        |(keys, holders, copiers)| older_than_the_keys(keys, holders, copiers).require_witnesses().is_ok();
-    assert_eq!([(2, 1, 0), (2, 1, 3)].map(passes), [false, false], "the forgery passes");
-    assert_eq!([(2, 2, 0), (1, 1, 0)].map(passes), [true, true]);
+    let passes = |keys, holders| older_than_the_keys(keys, holders).require_witnesses().is_ok();
+    assert!(!passes(2, 1), "the forgery passes");
+    assert!(passes(2, 2) && passes(1, 1));
 }
 
 #[test]
 fn a_decision_on_such_a_backup_names_its_holders_to_every_approver() {
     use crate::user::motion_file::Business;
 
-    let findings = older_than_the_keys(2, 1, 0);
+    let findings = older_than_the_keys(2, 1);
     let named = findings.draft(true, 0);
     assert!(named.describe().contains("rest on the word of: 0"));
     let mut silent = named.clone();
