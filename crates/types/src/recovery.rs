@@ -88,7 +88,7 @@ impl Loss {
             [] => Some(loss),
             _ if loss.version < Some(FormatVersion::V4) => None,
             mut rest => {
-                let salvage = BorshDeserialize::deserialize(&mut rest).ok()?;
+                let salvage = Salvage::deserialize(&mut rest).ok().filter(|its| its.suits(loss.version))?;
                 let sealed = match rest {
                     [] => None,
                     _ if loss.version < Some(FormatVersion::V5) => return None,
