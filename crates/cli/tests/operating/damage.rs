@@ -58,7 +58,7 @@ fn recover_from_a_standstill_before_new_keys(size: u16, are_new_machines: bool) 
     if are_new_machines {
         (1..running).for_each(|n| fs::remove_file(net.folder.path(format!("validator-{n}/epochs"))).unwrap());
     }
-    (0..running).for_each(|validator| net.processes.start(ValidatorId(validator)).unwrap());
+    (0..running).for_each(|its| net.processes.start_with(ValidatorId(its), &["--trust-backups"]).unwrap());
     if are_new_machines {
         let follows = |row: &Value| row["answered"] == true && row["state"] == "following";
         net.folder

@@ -133,15 +133,33 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
     }))
 }
 
+/// The kinds that version 9 has added.
+fn samples_since_9() -> Vec<Message> {
+    let genesis =
+        TestNetwork::new(1, 1, 0).genesis(Committee::new(1), "pbft", FaultModel::Byzantine, Timestamp(0));
+    let (height, digest) = (Height(3), Digest([4; 32]));
+    let (parent, entries_root, state_root) = (digest, digest, digest);
+    let header = Header { parent, entries_root, state_root, next_epoch: None, ..genesis.header() };
+    vec![
+        Message::Request(Request::Ancestry { height, descendant: Height(5) }),
+        Message::Ancestry { height, descendant: header.clone().into(), path: vec![digest] },
+        Message::Request(Request::Headers { proposal: digest }),
+        Message::Headers(vec![header]),
+    ]
+}
+
 #[test]
 fn every_version_keeps_its_layout() {
-    let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
-    assert!((WIRE_VERSION, &frames) == (9, &VERSION_8.into()), "the frames are now:\n{frames}");
+    assert_eq!(WIRE_VERSION, 9);
+    for (samples, pinned) in [(samples(), VERSION_8), (samples_since_9(), include_str!("wire-9.hex"))] {
+        let frames: String = samples.iter().map(|message| hex::encode(message.encode()) + "\n").collect();
+        assert!(frames == pinned, "the frames are now:\n{frames}");
+    }
 }
 
 #[test]
 fn a_damaged_frame_is_refused_or_is_the_one_encoding_of_another_message() {
-    for message in samples() {
+    for message in samples().into_iter().chain(samples_since_9()) {
         let frame = message.encode();
         assert_eq!(Message::decode(&frame).unwrap(), message);
         assert!(Message::decode(&[&frame[..], &[0]].concat()).is_err());

@@ -5,6 +5,9 @@ use crate::sync::corroboration::{Question, Shown};
 use crate::sync::requester::patience;
 use crate::wire::{Landmark, Offer, Request, handoffs_in};
 
+/// The first wire version that has [`Request::Ancestry`] and [`Request::Headers`].
+const ANCESTRY_WIRE: u16 = 9;
+
 impl Core {
     /// The furthest that this validator knows the chain that stands.
     pub(super) fn furthest_epochs(&self) -> &EpochChain {
@@ -45,10 +48,12 @@ impl Core {
                 self.outbox.send_to(peer, &request);
             }
             let (until, denied) = (self.now + patience(&self.peers) * 4, ValidatorSet::default());
-            let question = Question { place, landmark, until, confirmed, denied, verdict: None };
+            let question =
+                Question { place, landmark, until, confirmed, denied, descendant: None, verdict: None };
             if self.is_borne_out(&question) {
                 return true;
             }
+            self.ask_for_ancestry(source.0, &question);
             self.corroboration.questions.insert(source, question);
         }
         false
@@ -65,6 +70,31 @@ impl Core {
         }
     }
 
+    /// The first handoff after the `question`'s block that is known.
+    fn handoff_after(&self, question: &Question) -> Option<&Header> {
+        self.furthest_epochs().handoffs().after(question.place.0).first().map(|end| &end.header)
+    }
+
+    /// It is of use only if the `holder` turns out to be one of few. The decision's base may lie beyond its certified blocks.
+    fn ask_for_ancestry(&mut self, holder: ValidatorId, question: &Question) {
+        let descendant = self.handoff_after(question).map_or(Height(u64::MAX), |end| end.height);
+        let mut requests = vec![(holder, Request::Ancestry { height: question.landmark.height, descendant })];
+        if let Some(Frontier { proposal, .. }) = self.corroboration.base {
+            requests.extend(self.peers.linked().iter().map(|peer| (peer, Request::Headers { proposal })));
+        }
+        for (peer, request) in requests {
+            if self.peers[peer].wire >= Some(ANCESTRY_WIRE) {
+                self.outbox.send_to(peer, &Message::Request(request));
+            }
+        }
+    }
+
+    fn has_ancestry(&self, question: &Question) -> bool {
+        let handoff = self.handoff_after(question).map(Header::hash);
+        let mut blocks = [question.landmark.block].into_iter().chain(question.descendant);
+        blocks.any(|block| handoff == Some(block) || self.corroboration.is_kept(&block))
+    }
+
     fn is_borne_out(&self, question: &Question) -> bool {
         let has_passed = |peer: &ValidatorId| {
             let position = self.peers[*peer].position;
@@ -73,12 +103,20 @@ impl Core {
         let agrees = |peer: &ValidatorId| question.confirmed.contains(*peer);
         let witnesses = || self.peers.others().filter(has_passed);
         let (agreeing, liars_max) = (witnesses().filter(agrees).count(), self.furthest_epochs().liars_max());
-        // A liar must not keep the last copy from a recovery. Its decision names the base, so no false copy seals it.
+        if agreeing > liars_max {
+            return true;
+        }
+        let is_alone = agreeing > 0 && agreeing == witnesses().count() && self.hears_all_holders();
+        // A liar must not keep the last copy from a recovery.
         let is_last_copy =
             self.recovery.is_summoned && self.now >= question.until && question.denied.len() <= liars_max;
-        agreeing > liars_max
-            || agreeing > 0 && agreeing == witnesses().count() && self.hears_all_holders()
-            || is_last_copy
+        // A checkpoint stops believing an epoch after any new key, also if too few are replaced to forge anything.
+        let is_beyond_forgers = || {
+            let epochs = self.furthest_epochs();
+            epochs.signers(question.place.0).is_ok_and(|its| !epochs.can_retired_keys_certify(&its))
+        };
+        (is_alone || is_last_copy)
+            && (self.has_ancestry(question) || is_beyond_forgers() || self.config.trusts_backups)
     }
 
     /// Whether no member that is out of reach can be waited for. The drafter of a recovery has given up on the silent ones,

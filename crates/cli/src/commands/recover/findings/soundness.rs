@@ -190,9 +190,18 @@ impl Findings {
         Err(Failure::not_now("not_enough_validators", message).with("other_key", rekeyed))
     }
 
-    fn bears_out(&self, Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision) -> bool {
+    pub(super) fn bears_out(
+        &self,
+        Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision,
+    ) -> bool {
         let known = self.undone(*base);
-        let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
+        // `require_sealed_listed` checks the list, since a sealed block may have got its certificate after the draft.
+        let sealed = known.sealed.as_ref().and_then(|its| undone.sealed.clone().or(Some(its.clone())));
+        // Once it is approved, more validators copy from the holders that it names.
+        let sole_holders =
+            if known.sole_holders.is_empty() { &undone.sole_holders } else { &known.sole_holders }.clone();
+        let next_account = known.next_account.max(undone.next_account);
+        let expected = Undone { next_account, sealed, sole_holders, ..known };
         validators[..] == self.signers.keys[..]
             && self.epochs.handoffs().generations_passed().eq(follows.iter().copied())
             && (!accepts_loss || *undone == expected)
