@@ -24,6 +24,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
 - [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
 - [A liar with no script](decisions/a-liar-with-no-script.md)
+- [A loss lists the blocks that were only sealed](decisions/a-loss-lists-its-sealed-blocks.md)
 - [A loss suspends every member's accounts](decisions/suspension-after-a-loss.md)
 - [A message without a copy](decisions/a-message-without-a-copy.md)
 - [A pace for reads](decisions/a-pace-for-reads.md)
@@ -33,6 +34,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A stream for the Python client](decisions/a-stream-for-python.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [A thousand validators](decisions/a-thousand-validators.md)
 - [An adapter checks its database at every start, and watches its files](decisions/an-adapter-checks-its-database-at-every-start.md)
+- [An archive that nobody has reached since a loss](decisions/an-archive-that-nobody-has-reached.md)
 - [An intake on three threads](decisions/an-intake-on-three-threads.md)
 - [Catching a censor without letting a liar depose an honest leader](decisions/catching-censors.md). *Superseded in part by [One deadline for a leader](decisions/one-deadline.md).*
 - [Changes without a restart](decisions/changes-without-a-restart.md)
@@ -82,6 +84,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Neighbours share a collector of votes](decisions/collecting-votes.md)
 - [Nothing outlives the chain that it came from](decisions/outliving-a-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [Observers](decisions/observers.md)
+- [Old blocks need their ancestry](decisions/old-blocks-need-their-ancestry.md)
 - [Old names from peers](decisions/old-names-from-peers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md)
 - [One deadline for a leader](decisions/one-deadline.md)
