@@ -10,7 +10,7 @@
 
 **Fix.** What tells the two cases apart is that the recovering validators hear everybody. Few holders now suffice only if every other member is heard, and is behind. A draft excuses silent members only if a quorum is heard. The honest ones of that quorum are behind, so the network really is stalled.
 
-**Tests.** `a_lone_holder_bears_out_replaced_keys_only_if_all_the_others_are_behind`, which was an expected failure, and `a_draft_excuses_silent_members_only_beside_a_quorum`.
+**Tests.** `a_trusted_lone_holder_bears_out_replaced_keys_only_if_all_the_others_are_behind`, which was an expected failure, and `a_draft_excuses_silent_members_only_beside_a_quorum`.
 
 **Cost.** While a member is silent, wiped validators copy such blocks from a lone holder only once a recovery names them. They could not have voted before that anyway.
 

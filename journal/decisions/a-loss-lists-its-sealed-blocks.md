@@ -17,7 +17,7 @@ The drafter takes the hashes from the validators' sealed headers, which lead dow
 | Have a second loss record the lowest certified height of those that it supersedes | This was the plan. It fails if the second loss knows nothing of the first, and with pruned history it sends back followers whose blocks stand. |
 | Put each recovery's base and certified height into the bookmark | We chose this. It needs nothing from the second loss, and is exact whenever both losses keep the base. |
 
-We had believed that a longer bookmark would be misread by the last release. By reading its parser, 16 more bytes at the end with the top bit of the height set pass for a recovery far ahead, which changes nothing.
+We had believed that a longer bookmark would be misread by the last release. But 16 more bytes at the end with the top bit of the height set pass for a recovery far ahead, which changes nothing. The real 0.8.0 resumed from such a bookmark, on a network without a recovery.
 
 We first missed the follower that stops on a sealed block, before the recovery's own. Its bookmark named no recovery, and `confirm` called its undone block standing. So a bookmark also holds the base of a loss that alone has made its block final.
 

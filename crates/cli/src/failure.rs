@@ -78,7 +78,7 @@ impl From<Exit> for ExitCode {
 /// - `unfinished_at_upgrade` (4): An earlier release began this job, and may have paid the listed lines.
 /// - `unknown` (4): The payment or the order may have taken effect. Run the same command again.
 /// - `unknown_protocol` (2): This release has no such protocol.
-/// - `unproved` (3): A validator has not proved its chain to `recover`.
+/// - `unproved` (3): A validator has not proved its chain to `recover`, or only replaced keys prove the newest backup.
 /// - `unsigned` (1): Not every member has signed the genesis.
 /// - `usage` (2): The options are wrong.
 /// - `used_before_upgrade` (1): The name has paid under a release that let names be used again. Nothing was paid now.
