@@ -5,7 +5,7 @@
 //!
 //! 1. Every payment carries its key on the chain ([`tag`]).
 //! 2. The index lists the member's lines of the last five days, from the chain that stands ([`books::follower`]).
-//!    A key is unused only if the index is known to reach back far enough ([`books::coverage`]).
+//!    A key is unused only if the index has read every block, or its operator has accepted the [gap](books::gaps).
 //! 3. The adapter pays only during a [tenure](paying::tenure), which begins once it has raised the fences of all its keys and
 //!    the index has reached that block. Whatever was signed before is then either in the index or dead.
 //! 4. Within a tenure, a key is [claimed](paying::claims) from before it is looked up until its line is in the index or dead.
@@ -29,4 +29,6 @@ mod service;
 mod tag;
 mod time;
 
+pub use books::gaps::accept_gaps;
+pub use books::stretch::Archive;
 pub use service::{Options, Service, StartError};

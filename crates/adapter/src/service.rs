@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use switchyard_client::{Client, FileError};
 use switchyard_types::ValidatorId;
 use tokio::sync::watch;
@@ -15,8 +16,10 @@ use crate::accounts::Accounts;
 use crate::books::awaited::Awaited;
 use crate::books::coverage::{Coverage, LooseEnds};
 use crate::books::follower::Progress;
+use crate::books::gaps::Gap;
 use crate::books::index::Index;
 use crate::books::index_writer::IndexWriter;
+use crate::books::stretch::Archive;
 use crate::caller::Callers;
 use crate::config::Config;
 use crate::database;
@@ -26,6 +29,7 @@ use crate::paying::answers::Answers;
 use crate::paying::claims::Claims;
 use crate::paying::contest::Raises;
 use crate::paying::keys::KeySet;
+use crate::paying::readiness::Readiness;
 use crate::paying::sender::Sender;
 use crate::paying::tenure::Phase;
 use crate::problem::{Kind, Result};
@@ -36,6 +40,7 @@ pub struct Options {
     pub listen: SocketAddr,
     /// How long a request waits for its result.
     pub timeout: Duration,
+    pub archive: Option<Arc<dyn Archive>>,
     /// Takes a line for the operator whenever the adapter starts or stops paying.
     pub log: fn(&str),
 }
@@ -66,6 +71,10 @@ pub(crate) struct Adapter {
     pub progress: watch::Sender<Progress>,
     pub coverage: watch::Sender<Coverage>,
     pub loose_ends: tokio::sync::Mutex<LooseEnds>,
+    /// What the log has said last of these.
+    pub reported_gaps: Mutex<Vec<Gap>>,
+    pub archive_failure: Mutex<Option<String>>,
+    pub readiness: Readiness,
     pub phase: watch::Sender<Phase>,
     pub raises: Raises,
     pub claims: Claims,
@@ -103,6 +112,9 @@ impl Service {
             progress: watch::Sender::new(Progress::Checking),
             coverage: watch::Sender::new(Coverage::NONE),
             loose_ends: Default::default(),
+            reported_gaps: Mutex::default(),
+            archive_failure: Mutex::default(),
+            readiness: Readiness::default(),
             phase: watch::Sender::new(Phase::Starting),
             raises: Raises::default(),
             claims: Claims::default(),
@@ -115,9 +127,6 @@ impl Service {
             config,
             client,
         };
-        writer
-            .note_observers(&adapter.client.network().observers)
-            .map_err(database::damaged(&data.join("index.db")))?;
         if adapter.iso.has_banks() {
             writer.keep_likenesses_of_returns().map_err(database::damaged(&data.join("index.db")))?;
         }

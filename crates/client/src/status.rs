@@ -23,8 +23,6 @@ const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
 /// It outlasts the wait for a connection behind a firewall, and the question through a carrier after that.
 const STALL_SURVEY_MAX: Duration = Duration::from_secs(7);
-/// Longer than replacing a leader takes.
-const STALL_MIN: Duration = Duration::from_secs(5);
 const CLOCK_ERROR_HARMLESS: Duration = Duration::from_millis(500);
 
 /// The part of a validator's status that a client acts on.
@@ -73,8 +71,10 @@ impl Overview {
         matches!(self.check_ready(), Err(Setback::Refused { .. }))
     }
 
-    fn may_be_stalled(&self) -> bool {
-        self.waiting_us > 0 || self.awaits_clocks
+    /// Whether it has work waiting, or any reason why a payment from this machine might have to wait.
+    pub fn may_be_stalled(&self) -> bool {
+        let clocks_differ = Self::clock_gap(self.wall_time, self.wall_time).is_some();
+        self.waiting_us > 0 || self.awaits_clocks || clocks_differ || self.check_ready().is_err()
     }
 
     fn check_ready(&self) -> Result<(), Setback> {
@@ -205,30 +205,13 @@ impl Client {
     /// Whether so many validators say that they lack the block at `height`, and can have nothing ordered, that the rest are
     /// no quorum. A few that are cut off from a running network cannot say so. Liars among them can only make the caller wait.
     pub(crate) async fn is_stalled_before(&self, height: Height) -> bool {
-        self.are_stuck_before(height, Overview::orders_nothing).await
-    }
-
-    /// Whether the network cannot commit the block after the `latest`, although it may still prove that one. The others are not
-    /// asked if the `first` validator is idle.
-    pub async fn commits_nothing(&self, latest: &Header, first: ValidatorId) -> bool {
-        let (own, next) = (self.with_timeout(CONNECT_WAIT_MAX).overview(first).await, latest.height.next());
-        if own.is_ok_and(|its| !its.orders_nothing() && !its.may_be_stalled()) {
-            return false;
-        }
-        // Their work may be a liar's junk, which needs no block, and only payers with wrong clocks may have to wait. So the
-        // network is asked for a block.
-        self.is_stalled_before(next).await
-            || self.are_stuck_before(next, Overview::may_be_stalled).await
-                && self.with_timeout(STALL_MIN).close_period(latest.time.next()).await.is_err()
-    }
-
-    async fn are_stuck_before(&self, height: Height, is_stuck: fn(&Overview) -> bool) -> bool {
         let (client, network) = (Self { is_bulk: false, ..self.clone() }, *self.network_id());
         let is_stalled = |validator| {
             distant_status(client.link(validator).clone(), network).map(|reply| {
                 let Ok(reply) = reply else { return false };
                 reply.height < height.0
-                    && serde_json::from_str(&reply.engine_json).is_ok_and(|its| is_stuck(&its))
+                    && serde_json::from_str(&reply.engine_json)
+                        .is_ok_and(|its: Overview| its.orders_nothing())
             })
         };
         let answers: FuturesUnordered<_> = self.validators().map(is_stalled).collect();

@@ -1,7 +1,7 @@
 //! Whether the index reaches back far enough to show that a key is unused.
 //!
-//! It must [have the keys](Coverage::has_keys) of the old blocks. However much has been pruned, it must also have each
-//! payment until five days after its end. The index lacks the lines up to some time, apart from those
+//! It must [have the keys](Keys) of all blocks. Of a [gap](super::gaps) that its operator has accepted, it still looks for the
+//! holds that may have lasted into the last five days. The index lacks the lines up to some time, apart from those
 //! that it has [retired](super::pruner). A hold from such a block may have lasted into the five days. Then it shows as held
 //! money or as an end for which the index has no placing line.
 
@@ -15,15 +15,27 @@ use tokio::task::{block_in_place, yield_now};
 
 use super::booked::Booked;
 use super::index::Index;
-use crate::config::{HISTORY, HISTORY_DAYS};
-use crate::problem::{Result, require};
+use super::retired::Unread;
+use crate::config::HISTORY;
+use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 use crate::time;
 
-const ADVICE: &str = "Restore its database, or give it an --observer that has the older blocks";
+const ADVICE: &str =
+    "Restore its database, or give it an --observer or an --archive that has the older blocks";
 const PAGE_LINES_AMPLE: u32 = 5_000;
 
-#[derive(Clone, Copy, PartialEq)]
+/// Whether the index knows every key that has been used.
+#[derive(Clone, PartialEq)]
+pub enum Keys {
+    Reading(Option<Unread>),
+    /// It waits for its operator.
+    Missing(Problem),
+    /// It has read every block but those of accepted gaps.
+    Whole,
+}
+
+#[derive(Clone, PartialEq)]
 pub struct Coverage {
     /// No block that the index has not read is dated later.
     pub unread: Timestamp,
@@ -31,18 +43,30 @@ pub struct Coverage {
     pub block_time: Timestamp,
     /// The network gives no earlier blocks.
     pub is_stuck: bool,
-    /// The index has the keys of every block, other than those that the network had pruned when it was asked, and those that
-    /// release 0.7.0 has left out. An upgrade [waits for those](super::upgrade) only for some seconds.
-    pub has_keys: bool,
+    pub keys: Keys,
 }
 
 impl Coverage {
-    pub const NONE: Self =
-        Self { unread: Timestamp(u64::MAX), block_time: Timestamp(0), is_stuck: false, has_keys: false };
+    pub const NONE: Self = Self {
+        unread: Timestamp(u64::MAX),
+        block_time: Timestamp(0),
+        is_stuck: false,
+        keys: Keys::Reading(None),
+    };
 
     /// Whether the index has every payment that lasts for `life` at most, and has not been over for five days.
     pub fn has_all(&self, life: Duration) -> bool {
         self.unread == Timestamp(0) || self.unread < time::ago(HISTORY + life, self.block_time)
+    }
+
+    /// Whether it has those, or all that it can get.
+    fn has_tried(&self, life: Duration) -> bool {
+        self.has_all(life) || self.is_stuck
+    }
+
+    /// Whether no hold of this `life` needs looking for. A plain payment leaves no trace but its line.
+    fn shows_all(&self, life: Duration) -> bool {
+        self.keys == Keys::Whole && (self.has_all(life) || life.is_zero() && self.is_stuck)
     }
 }
 
@@ -121,39 +145,46 @@ impl Adapter {
             Some(_) => Duration::ZERO,
             None => HOLD_LIFE_MAX,
         };
-        let known = *self.coverage.borrow();
-        if known.has_all(life) && known.has_keys {
-            return Ok(known.unread);
+        if let Some(unread) =
+            Some(self.coverage.borrow()).filter(|known| known.shows_all(life)).map(|known| known.unread)
+        {
+            return Ok(unread);
         }
         Box::pin(self.await_history(payers, line.map(|line| &line.transfer), life)).await
     }
 
     pub fn still_reaches(&self, unread: Timestamp) -> bool {
         let known = self.coverage.borrow();
-        known.unread <= unread && known.has_keys
+        known.unread <= unread && known.keys == Keys::Whole
     }
 
-    /// It also waits for all older keys that can be had.
+    /// It does not wait.
+    pub fn require_keys(&self) -> Result<()> {
+        match &self.coverage.borrow().keys {
+            Keys::Whole => Ok(()),
+            Keys::Missing(problem) => Err(problem.clone()),
+            Keys::Reading(None) => Err(Kind::Unavailable.because("the adapter is reading the chain")),
+            Keys::Reading(Some(unread)) => {
+                Err(Kind::Unavailable.because(format!("the adapter is reading the keys of {unread}")))
+            }
+        }
+    }
+
+    /// Waits for all keys, and for the lines of the last five days that can be had. It fails while a gap is open.
     pub async fn require_five_days(&self) -> Result<Coverage> {
         let known = self.reach_back_for(Duration::ZERO).await;
-        require!(
-            known.has_all(Duration::ZERO),
-            HistoryMissing,
-            "the adapter cannot read the last {HISTORY_DAYS} days of the chain, so it cannot tell what has been paid. {ADVICE}"
-        );
-        Ok(known)
+        if let Keys::Missing(problem) = known.keys { Err(problem) } else { Ok(known) }
     }
 
     /// Waits until the index has all keys and all payments of this `life`, or all that it can get.
     pub async fn reach_back_for(&self, life: Duration) -> Coverage {
         let mut coverage = self.coverage.subscribe();
-        *coverage
-            .wait_for(|known| match known.has_all(Duration::ZERO) {
-                true => known.has_keys && (known.has_all(life) || known.is_stuck),
-                false => known.is_stuck,
-            })
-            .await
-            .expect("the adapter holds the sender")
+        let known = coverage.wait_for(|known| match known.keys {
+            Keys::Reading(_) => false,
+            Keys::Missing(_) => true,
+            Keys::Whole => known.has_tried(life),
+        });
+        known.await.expect("the adapter holds the sender").clone()
     }
 
     async fn await_history(
@@ -163,7 +194,7 @@ impl Adapter {
         life: Duration,
     ) -> Result<Timestamp> {
         let known = self.require_five_days().await?;
-        if known.has_all(life) || !self.may_lack_a_hold(payers, like).await? {
+        if known.shows_all(life) || !self.may_lack_a_hold(payers, like).await? {
             return Ok(known.unread);
         }
         let known = self.reach_back_for(life).await;

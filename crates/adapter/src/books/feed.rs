@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::future::try_join_all;
 use switchyard_client::{Error, Holder, Row};
-use switchyard_types::Height;
+use switchyard_types::{GenerationMark, Height};
 use tokio::time::{Instant, timeout_at};
 
 use super::booked::Booked;
@@ -48,9 +48,15 @@ impl fmt::Display for Cursor {
 }
 
 impl Cursor {
-    fn parse(text: &str) -> Option<Self> {
-        let Some((height, bookmark)) = text.split_once('-') else { return (text == "0").then(Self::default) };
-        Some(Self { height: height.parse().ok()?, bookmark: Some(bookmark.parse().ok()?) })
+    /// A bookmark names the recoveries before its block, and so the generation in which that was the newest. A cursor that is
+    /// given out in a later generation may name that too.
+    fn parse(text: &str) -> Option<(Self, Option<GenerationMark>)> {
+        let Some((height, rest)) = text.split_once('-') else { return (text == "0").then(Default::default) };
+        let (bookmark, generation) = match rest.split_once('-') {
+            Some((bookmark, generation)) => (bookmark, Some(generation.to_string().try_into().ok()?)),
+            None => (rest, None),
+        };
+        Some((Self { height: height.parse().ok()?, bookmark: Some(bookmark.parse().ok()?) }, generation))
     }
 }
 
@@ -99,11 +105,12 @@ impl Adapter {
     async fn feed_start(&self, after: Option<&str>) -> Result<Height> {
         let span = self.read_fresh(Index::span).await?;
         let foreign = || Kind::Malformed.because("`after` is not a cursor of this network");
-        let Cursor { height, bookmark } = match after {
+        let (Cursor { height, bookmark }, generation) = match after {
             None => return Ok(span.base),
             Some("now") => return Ok(span.tip.height),
             Some(text) => Cursor::parse(text).ok_or_else(foreign)?,
         };
+        let present = self.client.generation().mark();
         let fits = match &bookmark {
             None => return Ok(height),
             _ if bookmark == self.index.bookmark(height)? => return Ok(height),
@@ -118,14 +125,32 @@ impl Adapter {
             self.client.feed(Holder::Member(self.options.member), height.next(), None, bookmark).await?;
         match feed.confirm().await {
             Err(Error::GivenUp { kept_height: height, kept_block, .. }) => {
-                let kept = Some((height.0, Cursor { height, bookmark: Some(kept_block) }.to_string()));
+                self.require_kept(height).await?;
+                let mut cursor = Cursor { height, bookmark: Some(kept_block) }.to_string();
+                if !self.losses_list_their_blocks(height) {
+                    cursor = format!("{cursor}-{}", String::from(present));
+                }
+                let kept = Some((height.0, cursor));
                 let advice =
                     format!("a recovery has undone the blocks after block {height}. Undo their entries");
                 Err(Problem { kept, ..Kind::GivenUp.because(advice) })
             }
             Err(error) => Err(error.into()),
-            Ok(()) => fits.then_some(height).ok_or_else(foreign),
+            Ok(()) if !fits => Err(foreign()),
+            Ok(()) if generation == Some(present) => Ok(height),
+            Ok(()) => self.require_kept(height).await.map(|()| height),
         }
+    }
+
+    /// For a block that the client takes to stand, which it also does if it cannot tell.
+    async fn require_kept(&self, height: Height) -> Result<()> {
+        require!(
+            self.has_seen_kept(height)? || self.can_judge(height).await?,
+            TooOld,
+            "a loss may have undone block {height}, and the blocks that would show it are pruned. Check your entries against \
+             a statement, and go on without a cursor"
+        );
+        Ok(())
     }
 
     /// The caller's entries with `tag`: those of the payment, of the end of its hold, and of its returns.

@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::index::{Cursor, Index};
 use super::index_writer::IndexWriter;
-use crate::config::HISTORY_DAYS;
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 
@@ -58,7 +57,7 @@ impl Adapter {
                     self.go_back(&writer, kept_height, kept_block).await
                 }
                 Stop::Network(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => {
-                    match self.skip_old_blocks(&writer).await {
+                    match self.move_on(&writer).await {
                         Ok(false) => Err(pruned.into()),
                         skipped => skipped.map(drop),
                     }
@@ -68,14 +67,13 @@ impl Adapter {
             };
             if let Err(problem) = mended {
                 let failure = Some((problem.kind, self.index.span().ok().map(|span| span.tip.height)));
-                if std::mem::replace(&mut reported, failure) != failure {
+                if std::mem::replace(&mut reported, failure) != failure
+                    && problem.kind != Kind::HistoryMissing
+                {
                     (self.options.log)(&format!("cannot follow the chain: {problem}"));
                 }
-                self.progress.send_replace(match problem.kind { Kind::Database => Progress::Stuck(problem),
-                    Kind::TooOld => Progress::Stuck(Kind::HistoryMissing.because(format!(
-                        "the adapter cannot read the last {HISTORY_DAYS} days of the chain, so it cannot tell what has \
-                         been paid. Restore its database, or give it an --observer that has them ({problem})"
-                    ))),
+                self.progress.send_replace(match problem.kind {
+                    Kind::Database | Kind::HistoryMissing => Progress::Stuck(problem),
                     _ => Progress::Checking,
                 });
                 sleep(RETRY_PAUSE).await;
@@ -86,14 +84,14 @@ impl Adapter {
     async fn follow_generation(&self, writer: &Mutex<IndexWriter>) -> Result<Infallible, Stop> {
         let tip = || self.index.span().map(|span| span.tip).map_err(Stop::Own);
         if tip()?.bookmark.is_none() {
-            self.skip_old_blocks(writer).await.map_err(Stop::Own)?;
+            self.move_on(writer).await.map_err(Stop::Own)?;
         }
         let latest = self.client.latest_header().await.map_err(Stop::Network)?;
         let (generation, Cursor { height, bookmark }) = (self.client.generation(), tip()?);
         let feed = self.client.feed(Holder::Member(self.options.member), height.next(), None, bookmark);
         let feed = feed.await.map_err(Stop::Network)?;
         feed.confirm().await.map_err(Stop::Network)?;
-        self.replace_rivals(writer).await.map_err(Stop::Own)?;
+        self.rebuild_unless_sound(writer).map_err(Stop::Own)?;
         self.announce_coverage(writer, latest.time).await.map_err(Stop::Own)?;
         if self.client.generation() != generation {
             return Err(Stop::Recovery);
@@ -101,8 +99,7 @@ impl Adapter {
         self.accounts.enter(generation);
         tokio::select! {
             stop = self.keep_extending(writer, feed, generation) => stop,
-            never = self.keep_reaching_back(writer) => match never {},
-            never = self.keep_reading_keys(writer) => match never {},
+            never = self.keep_reading_the_past(writer) => match never {},
         }
     }
 

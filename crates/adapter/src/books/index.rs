@@ -14,7 +14,7 @@ use super::booked::Booked;
 use super::index_writer::IndexWriter;
 use super::payment::Payment;
 use super::recall::KeyLife;
-use super::retired;
+use super::{losses, retired};
 use crate::database::{self, Readers, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
@@ -84,12 +84,15 @@ impl Index {
         keeping: Duration,
     ) -> Result<(Self, IndexWriter), FileError> {
         let (path, owner) = (data.join("index.db"), format!("member {member} of network {network}"));
-        let mut database = database::open(&path, SETTINGS, &[TABLES, retired::TABLES].join(";"))?;
+        let mut database =
+            database::open(&path, SETTINGS, &[TABLES, retired::TABLES, losses::TABLES].join(";"))?;
         let found: String = database
             .write(|transaction| {
                 let begin = "INSERT INTO span SELECT ?, 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)";
-                transaction.execute(begin, [&owner])?;
-                // Release 0.7.0 moves the base alone.
+                if transaction.execute(begin, [&owner])? > 0 {
+                    transaction.execute("INSERT INTO sound VALUES (TRUE)", [])?;
+                }
+                // Release 0.7.0 moved the base alone.
                 transaction.execute("DELETE FROM unread WHERE base != (SELECT base FROM span)", [])?;
                 transaction.query_row("SELECT owner FROM span", [], |row| row.get(0))
             })

@@ -41,9 +41,20 @@ impl IndexWriter {
         })?)
     }
 
-    /// Drops the blocks after `kept`, which a recovery has given up.
-    pub fn go_back(&mut self, kept: Height, bookmark: &Bookmark) -> Result<()> {
+    /// Drops the blocks after `kept`, which a `loss` has given up. Unless it `is_sure`, earlier ones may be undone too.
+    pub fn go_back(
+        &mut self,
+        kept: Height,
+        bookmark: &Bookmark,
+        loss: Option<Digest>,
+        is_sure: bool,
+    ) -> Result<()> {
         Ok(self.database.write(|transaction| {
+            if let Some(loss) = loss {
+                let values = [mark(&loss.0), if is_sure { kept.0 as i64 } else { 0 }];
+                transaction.execute("INSERT INTO crossings SELECT ?, ?, tip FROM span", values)?;
+            }
+            transaction.execute("DELETE FROM sound WHERE ?", [!is_sure])?;
             undo(transaction, kept, Height(span(transaction)?.1 as u64))?;
             retired::go_back(transaction, kept)?;
             Ages::go_back(transaction, kept.0 as i64)?;
@@ -51,22 +62,16 @@ impl IndexWriter {
         })?)
     }
 
-    /// Puts `blocks` in the place of those that the index has from the one `after` which they begin, up to their last.
-    pub fn replace(&mut self, after: Height, blocks: &[FeedBlock]) -> Result<()> {
-        let last = blocks.last().expect("a feed gives at least one block");
-        Ok(self.database.write(|transaction| {
-            undo(transaction, after, last.height)?;
-            insert(transaction, blocks).map(drop)
-        })?)
-    }
-
-    /// Retires all blocks up to the `last`, which is the rival of one that stands and is dated no later than `time`. That one may
-    /// have the same payments, so their keys stay used until the chain shows otherwise.
+    /// Retires all blocks up to the `last`, which is dated no later than `time`, and counts them as unread. Those that stand in
+    /// their place may have the same payments, so their keys stay used until the chain shows otherwise.
     pub fn disown(&mut self, last: Height, time: Timestamp) -> Result<()> {
         Ok(self.database.write(|transaction| {
-            retired::move_base(transaction, last)?;
-            retired::uncover(transaction, Height(last.0 - 1))?;
-            set_unread(transaction, time)
+            if span(transaction)?.0 < last.0 as i64 {
+                retired::move_base(transaction, last)?;
+                set_unread(transaction, time)?;
+            }
+            retired::uncover(transaction, last)?;
+            transaction.execute("INSERT INTO sound VALUES (TRUE)", []).map(drop)
         })?)
     }
 
@@ -84,44 +89,24 @@ impl IndexWriter {
         })?)
     }
 
-    /// Adds the keys of the `blocks`, which are all that have any `after` one block and up to the `last`. Their source may
-    /// have earlier ones too, so those no longer count as given up.
+    /// Adds the keys of the `blocks`, which are all that have any `after` one block and up to the `last`.
     pub fn add_keys(&mut self, after: Height, last: Height, blocks: &[FeedBlock]) -> Result<()> {
         Ok(self.database.write(|transaction| {
             for (booked, [key, ..]) in lines(blocks) {
                 retired::retire(transaction, &booked, key)?;
             }
-            transaction.execute("DELETE FROM given_up WHERE last >= ?", [last.0 as i64])?;
             retired::cover(transaction, after, last)
         })?)
-    }
-
-    /// Notes that the network has pruned the blocks up to the `last`.
-    pub fn give_up(&mut self, last: Height) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO given_up VALUES (?)";
-        Ok(self.database.write(|transaction| transaction.execute(sql, [last.0 as i64]).map(drop))?)
-    }
-
-    /// Blocks stay given up only if each of the present `observers` has been asked for them.
-    pub fn note_observers(&mut self, observers: &[String]) -> rusqlite::Result<()> {
-        self.database.write(|transaction| {
-            let mut take = transaction.prepare("DELETE FROM asked RETURNING observer")?;
-            let asked: Vec<String> = take.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-            for observer in observers {
-                transaction.execute("DELETE FROM given_up WHERE ?", [!asked.contains(observer)])?;
-                transaction.execute("INSERT INTO asked VALUES (?)", [observer])?;
-            }
-            Ok(())
-        })
     }
 
     pub fn note_unread(&mut self, unread: Timestamp) -> Result<()> {
         Ok(self.database.write(|transaction| set_unread(transaction, unread))?)
     }
 
-    /// Retires all blocks, to go on after `base`.
-    pub fn begin_after(&mut self, base: &Header, bookmark: &Bookmark) -> Result<()> {
+    /// Retires all blocks, to go on after `base`. Unless it `is_sure`, a loss may have undone some of them.
+    pub fn begin_after(&mut self, base: &Header, bookmark: &Bookmark, is_sure: bool) -> Result<()> {
         Ok(self.database.write(|transaction| {
+            transaction.execute("DELETE FROM sound WHERE ?", [!is_sure])?;
             transaction.execute("INSERT INTO skipped SELECT tip, ? FROM span", [base.height.0 as i64])?;
             retired::move_base(transaction, base.height)?;
             set_unread(transaction, base.time)?;

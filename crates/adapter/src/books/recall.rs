@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use switchyard_client::Movement;
+use switchyard_client::{Movement, now};
 use switchyard_types::{AccountId, Height};
 
 use super::booked::Booked;
 use super::index::{Among, Index, mark};
-use super::past::unless_pruned;
 use super::payment::Payment;
 use super::resolver::Found;
+use super::stretch::unless_pruned;
+use crate::config::{DAY, HISTORY};
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 use crate::tag::Tag;
+use crate::time;
 
 /// For how long a key that has been used pays nothing more.
 #[derive(Clone, Copy, PartialEq)]
@@ -58,6 +60,9 @@ impl Index {
         if !self.may_have(key)? {
             return Ok(Traces::Plain(Found::None));
         }
+        // After an accepted gap, even the keys of the last five days may be retired.
+        let lacks_days = self.unread()?.is_some_and(|unread| unread >= time::ago(HISTORY + DAY / 24, now()));
+        let life = if lacks_days { KeyLife::ForGood } else { life };
         let fits = |booked: &Booked| payers(booked.line.transfer.from) && fits(booked);
         let found = self.resolve(Among::Sent(key), fits)?;
         if life == KeyLife::WhileIndexed || found.best().is_some_and(|best| !best.is_rejected()) {
@@ -132,7 +137,7 @@ impl Adapter {
             return Ok(Some(payment));
         };
         // The gap is read first, since it may close between the two reads.
-        let gap = self.index.gap()?;
+        let gap = self.index.unread_keys()?.first().copied();
         for (place, _) in self.index.retired(&hold.0)? {
             let end = self.read_line(place).await?.map(|(end, _)| end);
             payment.end =

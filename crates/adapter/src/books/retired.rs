@@ -8,25 +8,25 @@ use super::booked::Booked;
 use super::index::{Index, mark, place, split};
 use crate::database::decode;
 
-/// `retired` is complete for the blocks of each span, and no two spans touch. Release 0.7.0 moves the base without them, which
-/// leaves a gap. `skipped` has the blocks that this release has passed over without reading them.
-/// `given_up` has the last block of a gap that the network could not give, and `asked` has the
-/// observers that the adapter had then.
+/// `retired` is complete for the blocks of each span, and no two spans touch. Release 0.7.0 moved the base without them.
+/// `skipped` has the blocks that were passed over. Only release 0.8.0 reads it, and would not wait for their keys without it.
 pub(super) const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS retired (place INTEGER PRIMARY KEY, mark INTEGER NOT NULL, payer INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_mark ON retired (mark);
     CREATE TABLE IF NOT EXISTS retired_spans (after INTEGER NOT NULL, last INTEGER NOT NULL);
-    CREATE TABLE IF NOT EXISTS skipped (after INTEGER NOT NULL, last INTEGER NOT NULL);
-    CREATE TABLE IF NOT EXISTS asked (observer TEXT NOT NULL);
-    CREATE TABLE IF NOT EXISTS given_up (last INTEGER PRIMARY KEY)";
+    CREATE TABLE IF NOT EXISTS skipped (after INTEGER NOT NULL, last INTEGER NOT NULL)";
 
-/// The newest blocks whose keys the index lacks.
+/// Blocks whose keys the index lacks.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Gap {
+pub struct Unread {
     pub after: Height,
     pub last: Height,
-    /// The network has been asked for them, and had pruned them. So payments do not wait for them.
-    pub is_given_up: bool,
+}
+
+impl std::fmt::Display for Unread {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "blocks {} to {}", self.after.next(), self.last)
+    }
 }
 
 impl Index {
@@ -40,23 +40,19 @@ impl Index {
         Ok(rows.into_iter().flatten().collect())
     }
 
-    pub(super) fn gap(&self) -> Result<Option<Gap>> {
-        let sql = "SELECT coalesce((SELECT max(last) FROM retired_spans WHERE last < top), 0), top,
-                EXISTS (SELECT * FROM given_up WHERE last >= top)
-            FROM (SELECT coalesce((SELECT after FROM retired_spans WHERE base BETWEEN after AND last), base) AS top FROM span)
-            WHERE top > 0";
-        let mut gaps = self.0.query(sql, [], |row| {
-            let height = |column| row.get(column).map(|height: i64| Height(height as u64));
-            Ok(Gap { after: height(0)?, last: height(1)?, is_given_up: row.get(2)? })
-        })?;
-        Ok(gaps.pop())
-    }
-
-    /// See [`Coverage::has_keys`](super::coverage::Coverage::has_keys).
-    pub(super) fn has_keys(&self) -> Result<bool> {
-        let Some(Gap { after, last, is_given_up: false }) = self.gap()? else { return Ok(true) };
-        let sql = "SELECT 1 FROM skipped WHERE last > ? AND after < ?";
-        Ok(self.0.query(sql, [after.0 as i64, last.0 as i64], |_| Ok(()))?.is_empty())
+    /// The newest come first.
+    pub(super) fn unread_keys(&self) -> Result<Vec<Unread>> {
+        let sql = "SELECT after, last FROM retired_spans, span WHERE after < base UNION ALL SELECT base, base FROM span
+            ORDER BY after";
+        let (mut unread, mut read) = (Vec::new(), 0);
+        for (after, last) in self.0.query::<(i64, i64)>(sql, [], |row| row.try_into())? {
+            unread.extend(
+                (read < after).then_some(Unread { after: Height(read as u64), last: Height(after as u64) }),
+            );
+            read = read.max(last);
+        }
+        unread.reverse();
+        Ok(unread)
     }
 }
 
@@ -99,15 +95,16 @@ pub(super) fn cover(transaction: &Transaction, after: Height, last: Height) -> R
         .map(drop)
 }
 
-/// Notes that the keys of the blocks after `kept` are not all known.
-pub(super) fn uncover(transaction: &Transaction, kept: Height) -> Result<()> {
-    transaction.execute("DELETE FROM retired_spans WHERE after >= ?", [kept.0 as i64])?;
-    transaction.execute("UPDATE retired_spans SET last = ?1 WHERE last > ?1", [kept.0 as i64]).map(drop)
+/// Notes that the keys of the blocks up to the `last` are not all known.
+pub(super) fn uncover(transaction: &Transaction, last: Height) -> Result<()> {
+    transaction.execute("DELETE FROM retired_spans WHERE last <= ?", [last.0 as i64])?;
+    transaction.execute("UPDATE retired_spans SET after = ?1 WHERE after < ?1", [last.0 as i64])?;
+    transaction.execute("INSERT INTO skipped VALUES (0, ?)", [last.0 as i64]).map(drop)
 }
 
 /// A recovery has given up the blocks after `kept`.
 pub(super) fn go_back(transaction: &Transaction, kept: Height) -> Result<()> {
     transaction.execute("DELETE FROM retired WHERE place >= ?", [place(kept.next(), 0)])?;
-    uncover(transaction, kept)?;
-    transaction.execute("DELETE FROM given_up WHERE last > ?", [kept.0 as i64]).map(drop)
+    transaction.execute("DELETE FROM retired_spans WHERE after >= ?", [kept.0 as i64])?;
+    transaction.execute("UPDATE retired_spans SET last = ?1 WHERE last > ?1", [kept.0 as i64]).map(drop)
 }

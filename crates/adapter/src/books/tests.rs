@@ -11,7 +11,7 @@ use super::index::{Among, Index};
 use super::index_writer::IndexWriter;
 use super::recall::{KeyLife, Traces};
 use super::resolver::Found;
-use super::retired::Gap;
+use super::retired::Unread;
 use crate::caller::Caller;
 use crate::config::{DAY, HISTORY};
 use crate::tag::Tag;
@@ -123,7 +123,7 @@ fn a_loss_undoes_payments_but_no_rejection() {
     books.add(0, line(paused, 0, 1), Outcome::Paused);
     let placed = books.hold(0, expired);
     books.release(0, placed);
-    books.writer.go_back(Height(0), &Digest::ZERO.into()).unwrap();
+    books.writer.go_back(Height(0), &Digest::ZERO.into(), None, true).unwrap();
     assert_eq!([KEY, expired, OTHER, paused].map(|key| books.knows(key)), [true, true, false, false]);
 }
 
@@ -199,31 +199,35 @@ fn blocks_that_release_0_7_0_has_dropped_leave_a_gap_among_the_keys() {
     books.add(40, line(KEY, 0, 1), Outcome::Settled);
     books.run_for(HISTORY);
     assert_eq!(books.index.retired(&KEY.0).unwrap(), [((Height(1), 0), AccountId(0))]);
-    assert_eq!(books.index.gap().unwrap(), None);
+    assert_eq!(books.index.unread_keys().unwrap(), []);
 
     (0..2).for_each(|_| drop(books.add(0, line(OTHER, 0, 1), Outcome::Settled)));
     let prune = "DELETE FROM lines; DELETE FROM blocks; UPDATE span SET base = tip";
     books.writer.database.write(|transaction| transaction.execute_batch(prune)).unwrap();
-    let gap = |last, is_given_up| Some(Gap { after: Height(1), last: Height(last), is_given_up });
-    assert_eq!(books.index.gap().unwrap(), gap(4, false));
-    for (observers, is_given_up) in
-        [(&["a"][..], false), (&["a"], true), (&["a", "b"], false), (&["b"], true)]
-    {
-        books.writer.give_up(Height(4)).unwrap();
-        books.writer.note_observers(&Vec::from_iter(observers.iter().map(ToString::to_string))).unwrap();
-        assert_eq!(books.index.gap().unwrap(), gap(4, is_given_up));
-    }
-    books.writer.add_keys(Height(3), Height(4), &[]).unwrap();
-    assert_eq!(books.index.gap().unwrap(), gap(3, false));
-    books.writer.add_keys(Height(1), Height(3), &[]).unwrap();
-    assert_eq!(books.index.gap().unwrap(), None);
+    let unread = |after, last| Unread { after: Height(after), last: Height(last) };
+    assert_eq!(books.index.unread_keys().unwrap(), [unread(1, 4)]);
+    books.writer.add_keys(Height(2), Height(3), &[]).unwrap();
+    assert_eq!(books.index.unread_keys().unwrap(), [unread(3, 4), unread(1, 2)]);
+    books.writer.add_keys(Height(1), Height(4), &[]).unwrap();
+    assert_eq!(books.index.unread_keys().unwrap(), []);
+    books.writer.disown(Height(2), now()).unwrap();
+    assert_eq!(books.index.unread_keys().unwrap(), [unread(0, 2)]);
+}
+
+#[test]
+fn a_transaction_id_of_the_last_five_days_stays_used_if_a_gap_has_retired_its_line() {
+    let mut books = Books::new();
+    books.add(1, line(KEY, 0, 1), Outcome::Settled);
+    books.writer.disown(Height(1), now()).unwrap();
+    let traces = books.index.traces(KEY, KeyLife::WhileIndexed, |_| true, |_| true).unwrap();
+    assert!(matches!(traces, Traces::Old { .. }));
 }
 
 #[test]
 fn a_rejection_that_a_loss_has_undone_lasts_as_long_as_its_key() {
     let mut books = Books::new();
     books.add(0, line(KEY, 0, 1), Outcome::Frozen);
-    books.writer.go_back(Height(0), &Digest::ZERO.into()).unwrap();
+    books.writer.go_back(Height(0), &Digest::ZERO.into(), None, true).unwrap();
     (0..2).for_each(|_| drop(books.add(40, line(OTHER, 0, 1), Outcome::Settled)));
     books.run_for(HISTORY);
     let traces = [KeyLife::ForGood, KeyLife::WhileIndexed]
@@ -236,7 +240,7 @@ fn a_hold_that_a_second_loss_brings_back_is_no_longer_rejected() {
     let mut books = Books::new();
     let placed = books.hold(0, KEY);
     books.release(0, placed.clone());
-    books.writer.go_back(Height(0), &Digest::ZERO.into()).unwrap();
+    books.writer.go_back(Height(0), &Digest::ZERO.into(), None, true).unwrap();
     assert!(books.index.payment_of(placed.clone()).unwrap().is_rejected());
     books.extend(&placed);
     assert!(!books.index.payment_of(placed).unwrap().is_rejected());

@@ -7,6 +7,7 @@ pub mod holds;
 pub mod keys;
 pub mod mark;
 pub mod payments;
+pub mod readiness;
 pub mod sender;
 mod strays;
 pub mod tenure;

@@ -24,7 +24,7 @@ use super::payments::Conditions;
 use super::strays::Strays;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
-use crate::database::{self, decode};
+use crate::database::{self, Readers, decode};
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 
@@ -41,6 +41,7 @@ const EARLIER_RUN_WAIT: Duration = Duration::from_secs(2);
 pub struct Sender {
     queue: mpsc::Sender<Order>,
     client: Client,
+    readers: Readers,
     /// What the last run stored, and did not see to its end.
     unfinished: Mutex<Vec<Submission>>,
     pub(super) strays: Strays,
@@ -85,6 +86,7 @@ impl Sender {
             submissions.iter().for_each(|submission| strays.add(submission.clone(), Some(stored.clone())));
             unfinished.extend(submissions);
         }
+        let readers = database.readers();
         let (mut lines_max, mut marked) = (HashMap::default(), Count::default());
         let queue = database::group_commit("signer", move |orders| {
             let (submissions, groups) = sign_all(orders, &mut lines_max, &mut marked);
@@ -105,7 +107,11 @@ impl Sender {
                 }
             }
         });
-        Ok(Self { queue, client, unfinished: unfinished.into(), strays })
+        Ok(Self { queue, client, readers, unfinished: unfinished.into(), strays })
+    }
+
+    pub fn check_custody(&self) -> Result<()> {
+        Ok(self.readers.check_custody()?)
     }
 
     /// Sends the last run's bytes once more before new fences shut them out, so that a quick restart drops no payment.

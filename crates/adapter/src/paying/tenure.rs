@@ -6,7 +6,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -15,7 +14,7 @@ use parking_lot::Mutex;
 use switchyard_client::{Error, Proofs};
 use switchyard_types::{AccountId, AccountOrder, Action, CurrencyId, Generation, Height, Terms};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::contest::{Contest, Fences};
 use super::keys::KeyNumber;
@@ -25,9 +24,6 @@ use crate::service::Adapter;
 
 const RAISES_AT_ONCE: usize = 2_000;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
-/// After so long without proof that its tenure lasts, the adapter does not call itself ready.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
-const STALL_LOOK_INTERVAL: Duration = Duration::from_secs(3);
 /// Two adapters that start together can each get some of the fences. Pauses of different lengths let one get them all.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 const SUPERSEDED: &str = "another adapter has taken over, or somebody has raised the fence of one of the keys. \
@@ -44,9 +40,8 @@ pub struct Tenure {
     pub generation: Generation,
     fences: Fences,
     ending: watch::Sender<Option<Ending>>,
-    /// When the network and the index were last found in order, or why they have not been since.
-    checked: Mutex<Result<Instant>>,
-    is_stalled: AtomicBool,
+    /// A block that has all those fences.
+    pub began: Height,
     /// The keys whose devices have failed to sign, until they do again.
     pub silent_devices: Mutex<HashMap<KeyNumber, Problem>>,
 }
@@ -65,15 +60,7 @@ impl Tenure {
         self.fences.get(&key).map(|fence| Terms { fence: Some(*fence), ..Terms::of(self.generation) })
     }
 
-    pub fn readiness(&self) -> Result<()> {
-        let silence = self.checked.lock().clone()?.elapsed();
-        require!(
-            silence < SILENCE_MAX,
-            Unavailable,
-            "the adapter has not got the newest block for {} seconds",
-            silence.as_secs()
-        );
-        require!(!self.is_stalled.load(Ordering::Relaxed), Unavailable, "the network commits nothing");
+    pub fn require_signers(&self) -> Result<()> {
         self.require_a_fence()?;
         self.silent_devices.lock().values().next().cloned().map_or(Ok(()), Err)
     }
@@ -178,7 +165,10 @@ impl Adapter {
                 Ok(None) => {}
                 Err(problem) if problem.kind == Kind::Superseded => break,
                 Err(problem) => {
-                    if reported.replace(problem.kind) != Some(problem.kind) {
+                    // A gap has been reported already.
+                    if reported.replace(problem.kind) != Some(problem.kind)
+                        && problem.kind != Kind::HistoryMissing
+                    {
                         log(&format!("not paying yet: {problem}"));
                     }
                     let may_pass = matches!(problem.kind, Kind::Unavailable | Kind::Unknown)
@@ -198,40 +188,19 @@ impl Adapter {
     }
 
     async fn watch(&self, tenure: &Tenure) -> Ending {
-        let check = async {
-            loop {
-                sleep(WATCH_INTERVAL).await;
-                let checked = self.lasts(tenure, None).and_then(|_| self.read_fresh(Index::span)).await;
-                *tenure.checked.lock() = checked.map(|_| Instant::now());
-                self.look_for_a_name().await.ok();
-            }
-        };
         tokio::select! {
             ending = tenure.ended() => ending,
-            never = check => never,
+            never = self.keep_looking_for_a_successor(tenure) => match never {},
             never = self.keep_trying_devices(tenure) => match never {},
-            never = self.keep_looking_for_a_stall(tenure) => match never {},
+            never = self.keep_checking(tenure) => match never {},
         }
     }
 
-    /// An idle network commits nothing either, so the validators are asked whenever no block has come for a while.
-    async fn keep_looking_for_a_stall(&self, tenure: &Tenure) -> Infallible {
-        let mut progress = self.progress.subscribe();
+    async fn keep_looking_for_a_successor(&self, tenure: &Tenure) -> Infallible {
         loop {
             sleep(WATCH_INTERVAL).await;
-            let Ok(latest) = self.client.latest_header().await else { continue };
-            let ask = async {
-                loop {
-                    sleep(STALL_LOOK_INTERVAL).await;
-                    let is_stalled = self.client.commits_nothing(&latest, self.options.member).await;
-                    tenure.is_stalled.store(is_stalled, Ordering::Relaxed);
-                }
-            };
-            tokio::select! {
-                never = ask => return never,
-                _ = progress.wait_for(|its| its.has(tenure.generation, latest.height.next())) => {}
-            }
-            tenure.is_stalled.store(false, Ordering::Relaxed);
+            self.lasts(tenure, None).await.ok();
+            self.look_for_a_name().await.ok();
         }
     }
 
@@ -261,9 +230,6 @@ impl Adapter {
         // An adapter that is still running goes on paying while this one catches up, and for good if this one cannot.
         self.read_fresh(Index::span).await?;
         let block_time = self.require_five_days().await?.block_time;
-        if !contest.has_had_tenure {
-            self.await_forgotten_keys().await?;
-        }
         self.read_unit(CurrencyId(0)).await?;
         let generation = self.client.generation();
         let raise = |number| async move {
@@ -284,11 +250,10 @@ impl Adapter {
         if has_begun && !std::mem::replace(&mut contest.has_had_tenure, true) {
             self.raises.forget_up_to(height);
         }
-        let (ending, checked) = (watch::Sender::new(None), Mutex::new(Ok(Instant::now())));
+        let (ending, silent_devices) = Default::default();
         Ok(has_begun.then(|| {
             let fences = std::mem::take(&mut contest.raised);
-            let (is_stalled, silent_devices) = Default::default();
-            let tenure = Tenure { generation, fences, ending, checked, is_stalled, silent_devices };
+            let tenure = Tenure { generation, fences, ending, began: height, silent_devices };
             self.forget_dead_strays(&tenure, block_time);
             Arc::new(tenure)
         }))

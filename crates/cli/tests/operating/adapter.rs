@@ -9,12 +9,13 @@ mod messages;
 #[path = "../paying/adapter/service.rs"]
 mod service;
 
+use rustix::process::Signal;
 use serde_json::json;
 use switchyard_harness::ports::Host;
 
 use self::messages::*;
 use self::service::Adapter;
-use crate::fixture::Net;
+use crate::fixture::{Net, signal};
 use crate::given_up::{ALL, Doomed};
 
 #[test]
@@ -40,15 +41,16 @@ fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
 
     doomed.net.processes.kill_all();
     std::thread::scope(|scope| {
-        let waiting = scope.spawn(|| running.pay("in-flight", &order(2)).json(200));
+        let waiting = scope.spawn(|| running.pay("in-flight", &order(2)));
         doomed.recover(&ALL);
-        assert_eq!(waiting.join().unwrap()["repeat"], false);
+        waiting.join().unwrap().fails(503, "history_missing");
     });
     for ((adapter, from), cursor) in [(running, 2), (start(&doomed, 3), 3)].into_iter().zip(cursors) {
+        adapter.accept_gaps();
         adapter.get(&format!("/v1/payments/undone?from={from}")).fails(404, "not_found");
         let given_up = adapter.get(&format!("/v1/feed?after={cursor}"));
         given_up.fails(409, "given_up");
-        for (key, repeat) in [("kept", true), ("undone", false), ("undone", true), ("in-flight", from == 2)] {
+        for (key, repeat) in [("kept", true), ("undone", false), ("undone", true), ("in-flight", false)] {
             assert_eq!(adapter.pay(key, &order(from)).json(200)["repeat"], repeat, "{key}");
         }
         assert_eq!(adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(), 2);
@@ -109,6 +111,7 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
     add_currency(&doomed, "CHF");
 
     doomed.recover(&ALL);
+    [&a, &b].iter().for_each(|bank| bank.accept_gaps());
     expect(&send(&a, &message("028", 1)), "<TxSts>PDNG<");
     expect(&send(&a, &message("028", 2)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
     expect(&send(&b, &message("004", 1)), &rejected("NOOR"));
@@ -160,12 +163,13 @@ fn after_a_loss_a_rejection_stands_and_the_line_of_an_undone_rival_does_not() {
     });
     let keep = format!(
         "CREATE TRIGGER keep AFTER DELETE ON lines WHEN OLD.place >= {recovery} << 16 BEGIN
-         INSERT OR IGNORE INTO lines VALUES (({recovery} << 16) - 1, OLD.key, NULL, NULL, OLD.line); END"
+         INSERT OR IGNORE INTO lines VALUES (({recovery} << 16) - 1, OLD.key, NULL, NULL, OLD.line); DELETE FROM sound; END"
     );
     rusqlite::Connection::open(doomed.net.folder.path("a/data/index.db"))
         .unwrap()
         .execute_batch(&keep)
         .unwrap();
+    start(&doomed).accept_gaps();
     assert_eq!(start(&doomed).pay("rejected", &order("500")).json(422)["repeat"], true);
     assert_eq!(start(&doomed).pay("undone", &order("600")).json(200)["repeat"], false);
     assert_eq!(doomed.run("balance 9").done()["balance"], 1600);
@@ -184,6 +188,7 @@ fn a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone() {
     let undone = await_letter(&c, cursor, &uetr(1));
 
     doomed.recover(&ALL);
+    a.accept_gaps();
     expect(&send(&a, &message), "<TxSts>ACSC<");
     let (standing, page) = (await_letter(&c, cursor, &uetr(1)), inbox(&c, "after=0"));
     assert_eq!(page["letters"], json!([standing]));
@@ -247,6 +252,7 @@ fn after_an_undone_accept(test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter
 
     doomed.recover(&ALL);
     doomed.net.folder.await_status(|_| doomed.run("balance 0").done()["held"] == 0);
+    [&a, &c].iter().for_each(|bank| bank.accept_gaps());
     test(&doomed, &banks, [a, c], &message);
 }
 
@@ -290,6 +296,7 @@ fn an_instant_payment_whose_accept_a_loss_has_undone_stays_rejected_at_both_adap
         expect_rejected(&a);
         let standby = banks.start(&doomed.net.folder, 0, "standby");
         expect_rejected(&standby);
+        standby.accept_gaps();
 
         let paying = hold(&standby, &c, pacs_008(A, C, &uetr(2)).replace("EUR", "XXX"));
         expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(2))])), "<TxSts>ACSC<");
@@ -326,9 +333,7 @@ fn an_enquiry_gives_a_rejection_that_a_loss_has_undone() {
     expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), &rejected("MS03"));
 }
 
-/// A known issue: after a loss, only the adapter's database has the rejection.
 #[test]
-#[should_panic(expected = "the rejected key has paid")]
 fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     let mut doomed = Doomed::start();
     let start = |doomed: &Doomed, dir: &str| {
@@ -337,13 +342,27 @@ fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     };
     let order = json!({"from": 2, "to": 9, "amount": "100", "currency": "XXX"});
     doomed.run("account freeze 9 --member 1").done();
+    // This one has been paying, and hears nothing of its successor.
+    let cut_off = start(&doomed, "cut-off");
+    cut_off.get("/v1/payments/none?from=2").fails(404, "not_found");
+    signal(&cut_off.process, Signal::STOP);
     start(&doomed, "lost").pay("rejected", &order).json(422);
 
     doomed.recover(&ALL);
     doomed.run("account unfreeze 9 --member 1").done();
-    let adapter = start(&doomed, "new");
+    signal(&cut_off.process, Signal::CONT);
+    for adapter in [cut_off, start(&doomed, "new")] {
+        adapter.await_gaps();
+        adapter.pay("rejected", &order).fails(503, "history_missing");
+    }
+    // The database turns up, and its acceptance is for no index that has read less.
+    let adapter = start(&doomed, "lost");
+    adapter.accept_gaps();
     adapter.pay("replacement", &order).json(200);
-    adapter.pay("rejected", &order);
+    adapter.pay("rejected", &order).json(422);
+    drop(adapter);
+    std::fs::remove_dir_all(doomed.net.folder.path("lost/data")).unwrap();
+    start(&doomed, "lost").pay("rejected", &order).fails(503, "history_missing");
     assert_eq!(doomed.run("balance 9").done()["balance"], 1100, "the rejected key has paid");
 }
 
@@ -398,6 +417,7 @@ fn cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned() {
     adapter.pay("undone", &rival_order()).json(200);
     let undone = now();
     doomed.recover(&ALL);
+    adapter.accept_gaps();
     adapter.get("/v1/payments/undone?from=2").fails(404, "not_found");
     prune_up_to(height_of_recovery(&doomed), &mut doomed, &adapter);
 
@@ -409,9 +429,7 @@ fn cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned() {
     assert_eq!(adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(), 0);
 }
 
-/// A known issue: the recovery names only its base, and a follower must go on from a block that it can name.
 #[test]
-#[should_panic(expected = "the rivals' cursors get [410, 200]")]
 fn a_cursor_at_an_undone_rival_is_given_up_although_the_blocks_that_stand_are_pruned() {
     let mut doomed = Doomed::start();
     doomed.back_up(&doomed.pay(2)["height"]);
@@ -419,6 +437,7 @@ fn a_cursor_at_an_undone_rival_is_given_up_although_the_blocks_that_stand_are_pr
     doomed.recover(&ALL);
     let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
     let (adapter, recovery) = (Adapter::start(doomed.net.folder.command(line)), height_of_recovery(&doomed));
+    adapter.accept_gaps();
     adapter.pay("later", &rival_order()).json(200);
     prune_up_to(recovery, &mut doomed, &adapter);
     let rival = |depth| format!("{}-{}", recovery.0 - depth, switchyard_types::Digest([1; 32]));
@@ -438,17 +457,13 @@ fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
     assert_eq!(doomed.run("balance 9").done()["balance"], 1001);
 }
 
-/// A known issue: a recovery names only the last block on which it has built.
 #[test]
-#[should_panic(expected = "the undone line is shown as settled")]
 fn the_line_of_an_earlier_undone_rival_goes_although_the_block_that_stands_is_pruned() {
     let (_doomed, adapter) = keep_a_rivals_line(2, true);
     assert_ne!(adapter.get("/v1/payments/undone?from=2").status, 200, "the undone line is shown as settled");
 }
 
-/// A known issue: once a second loss has given up its recovery, a rival's line lies among certified blocks, which are not read again.
 #[test]
-#[should_panic(expected = "the undone line is shown as settled")]
 fn the_line_of_an_undone_rival_goes_although_no_recovery_that_stands_follows_it() {
     let (_doomed, adapter) = keep_a_rivals_line(2, false);
     assert_ne!(adapter.get("/v1/payments/undone?from=2").status, 200, "the undone line is shown as settled");
@@ -479,11 +494,13 @@ fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
     let recovery = height_of_recovery(&doomed);
 
     // The adapter follows the chain while the validators prune it, and then gets the line that release 0.7.0 kept.
+    // No earlier release calls an index sound.
     let plant = format!(
         "CREATE TRIGGER plant AFTER INSERT ON lines WHEN NEW.key NOT NULL BEGIN
-         INSERT OR IGNORE INTO lines VALUES ((({recovery} - {depth}) << 16) + 65535, {line}); END"
+         INSERT OR IGNORE INTO lines VALUES ((({recovery} - {depth}) << 16) + 65535, {line}); DELETE FROM sound; END"
     );
     let adapter = start(&doomed);
+    adapter.accept_gaps();
     adapter.get("/v1/payments/undone?from=2").fails(404, "not_found");
     if is_pruned {
         prune_up_to(recovery, &mut doomed, &adapter);
@@ -497,4 +514,35 @@ fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
     rusqlite::Connection::open(&index).unwrap().execute_batch("DROP TRIGGER plant").unwrap();
     let adapter = start(&doomed);
     (doomed, adapter)
+}
+
+/// Such a loss names only the last block on which it has built.
+#[test]
+fn a_cursor_that_cannot_be_checked_after_a_loss_of_version_4_is_too_old() {
+    let mut spec =
+        switchyard_harness::testnet::Spec::local(4, 10, "pbft", switchyard_types::FaultModel::Byzantine)
+            .unwrap();
+    (spec.version, spec.test.opening_balance) = (switchyard_types::FormatVersion::V4, 1000);
+    let mut net = Net::write(&spec);
+    net.start_all();
+    let mut doomed = Doomed::of(net);
+    let start = |doomed: &Doomed, dir: &str| {
+        let line = format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0 --timeout 100");
+        Adapter::start(doomed.net.folder.command(&line))
+    };
+    let witness = start(&doomed, "witness");
+    witness.pay("first", &rival_order()).json(200);
+    doomed.pay(2);
+    let mut kept = witness.get("/v1/feed?after=now").json(200)["cursor"].as_str().unwrap().to_string();
+    doomed.back_up(&doomed.pay_each(3..6)["height"]);
+    witness.pay("undone", &rival_order()).json(200);
+    witness.get("/v1/payments/undone").json(200);
+    doomed.recover(&ALL);
+    witness.await_gaps();
+    let newcomer = start(&doomed, "newcomer");
+    newcomer.await_gaps();
+    prune_up_to(height_of_recovery(&doomed), &mut doomed, &newcomer);
+
+    newcomer.get(&format!("/v1/feed?after={kept}")).fails(410, "too_old");
+    assert_eq!(witness.follow(&mut kept).len(), 0);
 }

@@ -5,50 +5,77 @@ use std::collections::{BTreeSet, HashMap};
 use switchyard_types::*;
 
 use super::{FeedBlock, Place};
-use crate::{Bookmark, Client, Error, FinalBlock, Follower, Holder, Movement, Proofs, Row};
+use crate::trail::bookmark_of;
+use crate::{Bookmark, Client, Error, Follower, Holder, Movement, Proofs, Row};
 
 pub(super) struct ByBlocks {
-    holder: Holder,
     follower: Follower,
+    owners: Owners,
+}
+
+/// Tells the holder's accounts from the others.
+struct Owners {
+    holder: Holder,
     /// Of accounts that the genesis does not list. An account never changes its member.
     members: HashMap<AccountId, ValidatorId>,
 }
 
 impl ByBlocks {
     pub fn new(client: &Client, holder: Holder, place: &Place) -> Self {
-        Self {
-            holder,
-            follower: client.follow_after(place.next, place.last.clone()),
-            members: HashMap::new(),
-        }
+        let follower = client.follow_after(place.next, place.last.clone());
+        Self { follower, owners: Owners { holder, members: HashMap::new() } }
     }
 
     pub async fn next(&mut self, client: &Client, place: &Place) -> Result<Vec<FeedBlock>, Error> {
         loop {
             let mut run = self.follower.next().await?;
             run.retain(|(one, _)| one.block.header.height <= place.until);
-            let (asking, strangers) = (client.asking(), self.strangers(client, &run));
+            let (asking, strangers) =
+                (client.asking(), self.owners.strangers(client, &run.iter().map(|(one, _)| &one.block)));
             if !strangers.is_empty() {
-                let read = client.accounts(&strangers, None, Proofs::Checked).await;
+                let read = self.owners.look_up(client, strangers).await;
                 // That may outlast a recovery, which may have undone the blocks and their accounts too.
                 if !client.stands(asking.again()).await? {
-                    *self = Self::new(client, self.holder, place);
+                    *self = Self::new(client, self.owners.holder, place);
                     continue;
                 }
-                self.members
-                    .extend(strangers.into_iter().zip(read?.accounts.iter().map(|state| state.member)));
+                read?;
             }
-            let is_own = |account| self.is_own(client, account) == Some(true);
-            let of_block = |(FinalBlock { block, .. }, bookmark)| {
-                let rows = block
-                    .entries
-                    .iter()
-                    .flat_map(|entry| Row::all_in(entry, &block.header, is_own))
-                    .collect();
-                FeedBlock { height: block.header.height, bookmark, rows }
-            };
-            return Ok(run.into_iter().map(of_block).collect());
+            return Ok(self
+                .owners
+                .rows(client, run.into_iter().map(|(one, bookmark)| (one.block, bookmark))));
         }
+    }
+}
+
+impl Client {
+    /// What a [feed](Self::feed) of `holder` would give for these `blocks`, which the caller has proved to stand.
+    pub async fn rows_in(&self, holder: Holder, blocks: Vec<Block>) -> Result<Vec<FeedBlock>, Error> {
+        let (mut owners, mut bookmarks) = (Owners { holder, members: HashMap::new() }, Vec::new());
+        owners.look_up(self, owners.strangers(self, &blocks.iter())).await?;
+        for Block { header, .. } in &blocks {
+            bookmarks.push(bookmark_of(self, header, header.hash()).await?);
+        }
+        Ok(owners.rows(self, blocks.into_iter().zip(bookmarks)))
+    }
+}
+
+impl Owners {
+    async fn look_up(&mut self, client: &Client, strangers: Vec<AccountId>) -> Result<(), Error> {
+        if !strangers.is_empty() {
+            let read = client.accounts(&strangers, None, Proofs::Checked).await?;
+            self.members.extend(strangers.into_iter().zip(read.accounts.iter().map(|state| state.member)));
+        }
+        Ok(())
+    }
+
+    fn rows(&self, client: &Client, run: impl Iterator<Item = (Block, Bookmark)>) -> Vec<FeedBlock> {
+        let is_own = |account| self.is_own(client, account) == Some(true);
+        let of_block = |(Block { header, entries }, bookmark)| {
+            let rows = entries.iter().flat_map(|entry| Row::all_in(entry, &header, is_own)).collect();
+            FeedBlock { height: header.height, bookmark, rows }
+        };
+        run.map(of_block).collect()
     }
 
     /// None if the account's member must be looked up first.
@@ -62,17 +89,20 @@ impl ByBlocks {
     }
 
     /// The accounts that have effects in `run`, and may or may not be the holder's.
-    fn strangers(&self, client: &Client, run: &[(FinalBlock, Bookmark)]) -> Vec<AccountId> {
+    fn strangers<'a>(
+        &self,
+        client: &Client,
+        run: &(impl Iterator<Item = &'a Block> + Clone),
+    ) -> Vec<AccountId> {
         let (mut strangers, is_stranger) =
             (BTreeSet::new(), |account| self.is_own(client, account).is_none());
-        for Movement { line, outcome, .. } in run.iter().flat_map(|(one, _)| naming(&one.block, is_stranger))
-        {
+        for Movement { line, outcome, .. } in run.clone().flat_map(|block| naming(block, is_stranger)) {
             line.effects(outcome, |account| {
                 strangers.extend(is_stranger(account).then_some(account));
                 false
             });
         }
-        let notices = run.iter().flat_map(|(one, _)| &one.block.entries).filter_map(Entry::notice);
+        let notices = run.clone().flat_map(|block| &block.entries).filter_map(Entry::notice);
         strangers.extend(notices.map(|notice| notice.transfer.from).filter(|first| is_stranger(*first)));
         strangers.into_iter().collect()
     }

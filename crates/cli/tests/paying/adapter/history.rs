@@ -33,7 +33,7 @@ pub fn hurry(calendar: &Calendar, dir: &str, days: u32) {
 }
 
 #[test]
-fn an_adapter_pays_only_if_it_has_the_last_five_days() {
+fn an_adapter_pays_only_if_it_has_all_keys_or_its_gap_is_accepted() {
     let mut calendar = Calendar::start(Some(1));
     let start = |calendar: &Calendar, dir: &str| {
         Adapter::start(calendar.command(&format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0")))
@@ -69,6 +69,10 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     hurry(&calendar, "kept", 5);
     for dir in ["lost", "stale", "kept"] {
         let adapter = start(&calendar, dir);
+        if dir != "kept" {
+            adapter.pay("newest", &order).fails(503, "history_missing");
+            adapter.accept_gaps();
+        }
         assert_eq!(adapter.pay("newest", &order).json(200)["repeat"], dir != "lost");
         adapter.get("/v1/feed?after=0").fails(410, "too_old");
         assert_eq!(adapter.get("/v1/feed").json(200)["entries"].as_array().unwrap().len(), 1);
@@ -81,6 +85,7 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
 
     // The hold's block is gone, so only its held money and then its end show that it may have any key.
     let (holder, hold) = (start_holder(&calendar, "new-holder"), hold.as_str().unwrap());
+    holder.accept_gaps();
     for (round, is_open) in [("11", true), ("12", false)] {
         holder.pay("deposit", &deposit).fails(503, "history_missing");
         holder.get("/v1/payments/deposit?from=7").fails(503, "history_missing");
@@ -96,9 +101,7 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     assert_eq!(holder.get(&format!("/v1/holds/{hold}")).json(200)["status"], "settled");
 }
 
-/// A known issue: a new index cannot tell a leap of all clocks from a long outage, if the blocks before are pruned.
 #[test]
-#[should_panic(expected = "the key has paid twice")]
 fn a_new_index_under_fast_clocks_pays_no_key_again_whose_block_is_pruned() {
     let mut calendar = Calendar::start(Some(1));
     let start = |calendar: &Calendar, dir: &str| {

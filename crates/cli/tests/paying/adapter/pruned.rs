@@ -1,5 +1,4 @@
-//! Known issues of a new index, if validators have pruned blocks that are over five days old. Nothing that the adapter can read
-//! shows which keys those have used.
+//! An index that lacks blocks which validators have pruned. Nothing that they still have shows which keys those have used.
 
 use std::time::Duration;
 
@@ -19,10 +18,8 @@ fn rent() -> Value {
     json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"})
 }
 
-/// Six days ago, an adapter whose folder is lost has paid `order` under the key `old`. So many validators have pruned its block.
-fn after_pruning(order: &Value, validators: u16) -> Calendar {
-    let mut calendar = Calendar::start(None);
-    let height = start(&calendar, "--dir lost --timeout 100").pay("old", order).json(200)["height"].take();
+/// Has so many validators prune the block at `height`, and then keep all later ones.
+fn prune(calendar: &mut Calendar, height: &Value, validators: u16) {
     let folder = &mut calendar.net.folder;
     for config in (0..validators).map(|validator| format!("validator-{validator}/config.toml")) {
         folder.write(&config, &format!("prune_after_seconds = 1\n{}", folder.read(&config)));
@@ -35,12 +32,19 @@ fn after_pruning(order: &Value, validators: u16) -> Calendar {
         let read = |validator| calendar.run(&format!("block {height} --validator {validator}"));
         (0..validators).all(|validator| read(validator).json["error"] == "pruned").then_some(())
     });
-    // The later blocks must stay, to show that the last five days are whole.
     let folder = &calendar.net.folder;
     for config in (0..validators).map(|validator| format!("validator-{validator}/config.toml")) {
         folder.write(&config, &folder.read(&config).replace("prune_after_seconds = 1\n", ""));
     }
     calendar.net.folder.is_miniature = false;
+    calendar.pass(Duration::ZERO);
+}
+
+/// Six days ago, an adapter whose folder is lost has paid `order` under the key `old`. So many validators have pruned its block.
+fn after_pruning(order: &Value, validators: u16) -> Calendar {
+    let mut calendar = Calendar::start(None);
+    let height = start(&calendar, "--dir lost --timeout 100").pay("old", order).json(200)["height"].take();
+    prune(&mut calendar, &height, validators);
     for days in [0, 6] {
         calendar.pass(days * DAY);
         calendar.run("transfer --from 8 --to 9 --amount 1").done();
@@ -48,32 +52,98 @@ fn after_pruning(order: &Value, validators: u16) -> Calendar {
     calendar
 }
 
-fn repeat_at_a_new_index(calendar: &Calendar) {
+/// No key is paid, since any may be the old one.
+fn repeat_at_a_new_index(calendar: &Calendar) -> Adapter {
     let adapter = start(calendar, "--dir new --timeout 100");
-    adapter.pay("old", &rent());
-    (0..3).find(|_| adapter.pay("new", &rent()).status == 200).expect("a new key is paid");
-    adapter.pay("old", &rent());
-    assert_eq!(calendar.balance(3), OPENING + 2, "the key has paid twice");
+    for key in ["old", "new", "old"] {
+        adapter.pay(key, &rent()).fails(503, "history_missing");
+    }
+    assert_eq!(calendar.balance(3), OPENING + 1, "the key has paid twice");
+    adapter
 }
 
 #[test]
-#[should_panic(expected = "the key has paid twice")]
 fn a_new_index_pays_no_old_key_again_whose_block_is_pruned_everywhere() {
-    repeat_at_a_new_index(&after_pruning(&rent(), 4));
+    let mut calendar = after_pruning(&rent(), 4);
+    let adapter = repeat_at_a_new_index(&calendar);
+    let command = adapter.await_gaps();
+    calendar.run("adapter accept-gap 1-999999-00000000 --dir new").fails(2, "has no gap");
+    adapter.accept_gaps();
+    let height = adapter.pay("new", &rent()).json(200)["height"].take();
+    drop(adapter);
+    assert_eq!(start(&calendar, "--dir new --timeout 100").pay("new", &rent()).json(200)["repeat"], true);
+
+    // The acceptance stays, but does not cover what is pruned later.
+    prune(&mut calendar, &height, 4);
+    std::fs::remove_dir_all(calendar.net.folder.path("new/data")).unwrap();
+    let adapter = start(&calendar, "--dir new --timeout 100");
+    adapter.pay("new", &rent()).fails(503, "history_missing");
+    assert_ne!(adapter.await_gaps(), command);
+    assert_eq!(calendar.balance(3), OPENING + 2);
 }
 
-/// It sleeps through the minute for which the adapter waits.
 #[test]
-#[should_panic(expected = "the key has paid twice")]
 fn a_new_index_pays_no_old_key_again_whose_block_only_a_stopped_validator_has() {
     let mut calendar = after_pruning(&rent(), 3);
     calendar.net.processes.kill(ValidatorId(3));
-    repeat_at_a_new_index(&calendar);
+    let adapter = repeat_at_a_new_index(&calendar);
+    calendar.start_one(ValidatorId(3));
+    eventually(|| (adapter.get("/v1/status").status == 200).then_some(()));
+    for (key, is_repeat) in [("old", true), ("new", false)] {
+        assert_eq!(adapter.pay(key, &rent()).json(200)["repeat"], is_repeat);
+    }
+    assert_eq!(calendar.balance(3), OPENING + 2);
+}
+
+/// Both a new index and an old backup then lack blocks of today.
+#[test]
+fn on_a_network_that_prunes_at_once_an_adapter_goes_on_with_the_archive_or_one_command() {
+    let mut calendar = Calendar::start(None);
+    for dir in ["restored", "accepting"] {
+        let adapter = start(&calendar, &format!("--dir {dir} --timeout 100"));
+        adapter.pay(dir, &rent()).json(200);
+        adapter.get(&format!("/v1/payments/{dir}")).json(200);
+    }
+    let height = start(&calendar, "--dir lost --timeout 100").pay("old", &rent()).json(200)["height"].take();
+    let archiver =
+        "observer --dir archiver --archive vault --listen-api 127.0.0.1:0 --listen-http 127.0.0.1:0";
+    let mut archiver = calendar.spawn(archiver);
+    prune_behind_the_archive(&mut calendar, &height);
+    archiver.kill().and_then(|()| archiver.wait()).unwrap();
+
+    for (dir, is_repeat) in [("restored", false), ("new", true)] {
+        start(&calendar, &format!("--dir {dir} --timeout 100"))
+            .pay("old", &rent())
+            .fails(503, "history_missing");
+        let adapter = start(&calendar, &format!("--dir {dir} --timeout 100 --archive vault"));
+        assert_eq!(adapter.pay("old", &rent()).json(200)["repeat"], true);
+        assert_eq!(adapter.pay("new", &rent()).json(200)["repeat"], is_repeat);
+        assert_eq!(adapter.follow(&mut "0".into()).len(), 4);
+    }
+    for (dir, is_repeat) in [("accepting", false), ("first", true)] {
+        let adapter = start(&calendar, &format!("--dir {dir} --timeout 100"));
+        adapter.accept_gaps();
+        assert_eq!(adapter.pay("newest", &rent()).json(200)["repeat"], is_repeat);
+        if dir == "accepting" {
+            adapter.pay(dir, &rent()).fails(503, "history_missing");
+        }
+    }
+    assert_eq!(calendar.balance(3), OPENING + 5);
+}
+
+fn prune_behind_the_archive(calendar: &mut Calendar, height: &Value) {
+    let await_archive = |calendar: &Calendar, name: &str| {
+        calendar.run(&format!("transfer --from 8 --to 9 --amount 1 --name {name}")).done();
+        let find = format!("receipt --archive vault --from 8 --name {name}");
+        calendar.await_answer(&find, |ran| ran.json["status"] == "settled");
+    };
+    await_archive(calendar, "before");
+    prune(calendar, height, 4);
+    await_archive(calendar, "after");
 }
 
 #[test]
-#[should_panic(expected = "the new key waits")]
-fn a_new_index_pays_a_new_key_while_an_observer_is_away() {
+fn a_new_index_pays_a_new_key_while_an_observer_is_away_once_its_gap_is_accepted() {
     let calendar = after_pruning(&rent(), 4);
     // Its port is taken, and refuses connections.
     let (observer, folder) = (tokio::net::TcpSocket::new_v4().unwrap(), &calendar.net.folder);
@@ -81,6 +151,7 @@ fn a_new_index_pays_a_new_key_while_an_observer_is_away() {
     let address = observer.local_addr().unwrap();
     folder.write("network.toml", &format!("observers = [\"{address}\"]\n{}", folder.read("network.toml")));
     let adapter = start(&calendar, "--dir new --timeout 2");
+    adapter.accept_gaps();
     assert!((0..10).any(|_| adapter.pay("new", &rent()).status == 200), "the new key waits");
 }
 
@@ -89,6 +160,7 @@ fn a_new_index_pays_a_new_key_while_an_observer_is_away() {
 fn an_unused_key_is_not_found_although_the_block_of_its_payers_long_hold_is_pruned() {
     let calendar = after_pruning(&with(rent(), "hold_seconds", 30 * DAY.as_secs()), 4);
     let adapter = start(&calendar, "--dir new --timeout 100");
+    adapter.accept_gaps();
     assert_eq!(adapter.pay("new", &rent()).status, 200);
     adapter.get("/v1/payments/unused?from=2").fails(404, "not_found");
 }

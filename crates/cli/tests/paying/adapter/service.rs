@@ -100,6 +100,39 @@ impl Http {
         self.put(&format!("/v1/payments/{key}"), order)
     }
 
+    /// The command that the status names, once the adapter waits for its operator.
+    #[track_caller]
+    pub fn await_gaps(&self) -> String {
+        self.await_verdict().expect("the adapter has no gap")
+    }
+
+    /// Runs that command, and waits until the adapter pays.
+    #[track_caller]
+    pub fn accept_gaps(&self) {
+        let command = self.await_gaps();
+        let words = command.split(' ').skip(1);
+        let ran = Command::new(env!("CARGO_BIN_EXE_switchyard")).args(words).output().unwrap();
+        assert!(ran.status.success(), "{ran:?}");
+        let is_ready = |_| {
+            std::thread::sleep(Duration::from_millis(50));
+            self.get("/v1/status").status == 200
+        };
+        assert!((0..2000).any(is_ready), "after `{command}`: {}", self.get("/v1/status").body);
+    }
+
+    /// None if it does not come. An adapter may take a moment to hear of a loss, and is ready until then.
+    fn await_verdict(&self) -> Option<String> {
+        let began = std::time::Instant::now();
+        while began.elapsed() < Duration::from_secs(100) {
+            let status: Value = serde_json::from_str(&self.get("/v1/status").body).unwrap();
+            if status["error"] == "history_missing" {
+                return status["message"].as_str()?.rsplit('`').nth(1).map(Into::into);
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        None
+    }
+
     /// Reads the feed to its end, and moves the `cursor` there.
     pub fn follow(&self, cursor: &mut String) -> Vec<Value> {
         let mut entries = Vec::new();

@@ -36,28 +36,24 @@ fn an_adapter_is_not_ready_while_anybodys_payment_waits_on_a_stalled_network() {
     eventually(|| (status().status == 200).then_some(()));
 }
 
-/// A known issue: an idle network commits nothing either, and only a submission tells the two apart.
 #[test]
-#[should_panic(expected = "the adapter calls itself ready")]
 fn an_adapter_is_not_ready_on_a_network_that_proves_its_latest_block_but_commits_nothing() {
     let (calendar, adapter) = stall();
+    let began = std::time::Instant::now();
     let is_ready = |_| {
         std::thread::sleep(std::time::Duration::from_millis(100));
         adapter.get("/v1/status").status == 200
     };
-    let has_been_ready = (0..600).any(is_ready);
+    let has_been_ready = (0..600).take_while(|_| began.elapsed().as_secs() < 60).any(is_ready);
     let stalled = calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3");
     assert_eq!(stalled.json["error"], "unknown");
     assert!(!has_been_ready, "the adapter calls itself ready");
 }
 
-/// A known issue: silence looks like a slow answer at first, and the status asks the network nothing itself.
 #[test]
-#[should_panic(expected = "the adapter calls itself ready")]
 fn an_adapter_is_not_ready_from_the_moment_at_which_it_is_cut_off() {
     let net = start_net();
     let adapter = start_adapter(&net.folder, 0, "a");
-    // A crowded machine can use up the ten seconds.
     for _ in 0..5 {
         eventually(|| (adapter.get("/v1/status").status == 200).then_some(()));
         (0..4).for_each(|validator| net.processes.pause(ValidatorId(validator)));
@@ -65,4 +61,21 @@ fn an_adapter_is_not_ready_from_the_moment_at_which_it_is_cut_off() {
         (0..4).for_each(|validator| net.processes.resume(ValidatorId(validator)));
         assert_eq!(status, 503, "the adapter calls itself ready");
     }
+}
+
+#[test]
+fn questions_about_the_status_share_few_empty_blocks_and_an_adapter_makes_none_unasked() {
+    let net = start_net();
+    let adapters = [(0, "a"), (1, "b")].map(|(member, dir)| start_adapter(&net.folder, member, dir));
+    let are_ready = || adapters.iter().all(|adapter| adapter.get("/v1/status").status == 200);
+    let height = || crate::fixture::number(&net.folder.run("balance 0").done()["height"]);
+    eventually(|| are_ready().then_some(()));
+    let (began, first) = (std::time::Instant::now(), height());
+    while began.elapsed().as_secs() < 12 {
+        assert!(are_ready());
+    }
+    let last = height();
+    assert!((1..=began.elapsed().as_secs() / 2).contains(&(last - first)), "from block {first} to {last}");
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    assert_eq!(height(), last);
 }

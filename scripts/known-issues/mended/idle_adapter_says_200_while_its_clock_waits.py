@@ -1,4 +1,4 @@
-"""An idle adapter that can pay nothing answers 200 on /v1/status, while the network waits for its clocks.
+"""An idle adapter that can pay nothing must not answer 200 on /v1/status, while the network waits for its clocks.
 
 Two of seven validators are down, a hold is open, and three validators and the adapter have clocks an hour fast.
 CONTROL=1 leaves the clocks right."""

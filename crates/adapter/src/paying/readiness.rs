@@ -1,0 +1,139 @@
+//! Whether a payment could settle now. Only the network can show that, so each question waits for a check that begins after it.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use switchyard_client::now;
+use switchyard_types::limits::ID_EARLY_MAX;
+use switchyard_types::{Header, Height, Timestamp};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::tenure::{Phase, Tenure};
+use crate::problem::{Kind, Problem, Result};
+use crate::service::Adapter;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Anybody may ask, so the questions of this long share one check.
+const CHECK_PAUSE: Duration = Duration::from_millis(50);
+/// It outlasts the change of a leader.
+const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// A block shows for so long that the network commits. Anybody's block counts, so all adapters together make about one empty
+/// block in this time, and none unless somebody asks.
+const BLOCK_LIFE: Duration = Duration::from_secs(5);
+/// The same while the member's validator reports trouble.
+const BLOCK_LIFE_IN_DOUBT: Duration = Duration::from_secs(1);
+const OVERVIEW_WAIT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Readiness {
+    asked: Notify,
+    /// When the last check for a question began, and what it found.
+    verdict: watch::Sender<Option<(Instant, Result<()>)>>,
+}
+
+/// The newest block, and a moment at which it did not exist yet.
+struct Newest {
+    height: Height,
+    since: Option<Instant>,
+    checked: Instant,
+}
+
+impl Newest {
+    fn note(&mut self, height: Height, asked: Instant) {
+        if height > self.height {
+            (self.height, self.since) = (height, Some(self.checked));
+        }
+        self.checked = asked;
+    }
+
+    fn is_within(&self, span: Duration) -> bool {
+        self.since.is_some_and(|since| since.elapsed() < span)
+    }
+}
+
+fn silence() -> Problem {
+    Kind::Unavailable.because("the network does not answer, or the adapter has not got the newest block")
+}
+
+impl Adapter {
+    pub async fn readiness(&self) -> Result<()> {
+        let (asked, mut verdict) = (Instant::now(), self.readiness.verdict.subscribe());
+        let tenure = self.paying_tenure()?;
+        self.readiness.asked.notify_one();
+        let answer = async {
+            let answered =
+                verdict.wait_for(|its| its.as_ref().is_some_and(|(began, _)| *began >= asked)).await;
+            answered.ok().and_then(|its| its.clone()).map_or(Err(silence()), |(_, verdict)| verdict)
+        };
+        tokio::select! {
+            answer = timeout(ANSWER_WAIT + CHECK_INTERVAL, answer) => match answer {
+                Ok(answer) => answer?,
+                Err(_) => self.readiness.verdict.borrow().clone().and_then(|(_, last)| last.err()).map_or(Err(silence()), Err)?,
+            },
+            _ = tenure.ended() => {}
+        }
+        self.paying_tenure()?.require_signers()
+    }
+
+    fn paying_tenure(&self) -> Result<std::sync::Arc<Tenure>> {
+        match &*self.phase.borrow() {
+            Phase::Refusing(problem) => Err(problem.clone()),
+            Phase::Paying(tenure) if !tenure.has_ended() => self.require_keys().map(|()| tenure.clone()),
+            _ => self.require_keys().and(Err(Kind::Unavailable.because("the adapter is raising its fences"))),
+        }
+    }
+
+    /// Answers questions, and notes the newest block between them.
+    pub(super) async fn keep_checking(&self, tenure: &Tenure) -> Infallible {
+        let mut newest =
+            Newest { height: tenure.began, since: Some(Instant::now()), checked: Instant::now() };
+        loop {
+            sleep(CHECK_PAUSE).await;
+            let is_asked = timeout(CHECK_INTERVAL, self.readiness.asked.notified()).await.is_ok();
+            let began = Instant::now();
+            let check = async {
+                let lasts = async { if is_asked { self.lasts(tenure, None).await } else { Ok(true) } };
+                let read = async { tokio::try_join!(lasts, self.latest_indexed()) };
+                let (_, latest) = timeout(ANSWER_WAIT, read).await.map_err(|_| silence())??;
+                newest.note(latest.height, began);
+                self.index.check_custody().and(self.sender.check_custody())?;
+                if is_asked { self.require_commits(&latest, &mut newest, began).await } else { Ok(()) }
+            };
+            let verdict = check.await;
+            newest.since.take_if(|_| verdict.is_err());
+            if is_asked {
+                self.readiness.verdict.send_replace(Some((began, verdict)));
+            }
+        }
+    }
+
+    async fn latest_indexed(&self) -> Result<Header> {
+        let (generation, latest) = (self.client.generation(), Box::pin(self.client.latest_header()).await?);
+        self.reach(generation, latest.height).await.map(|_| latest)
+    }
+
+    /// An idle network commits nothing either, so it is asked for an empty block unless one has come lately. That block must be
+    /// late enough to hold a payment that this machine's clock has dated.
+    async fn require_commits(&self, latest: &Header, newest: &mut Newest, began: Instant) -> Result<()> {
+        let due = Timestamp(now().0.saturating_sub(ID_EARLY_MAX.as_micros() as u64));
+        let is_untroubled = async || {
+            let overview = self.client.with_timeout(OVERVIEW_WAIT).overview(self.options.member).await;
+            !overview.is_ok_and(|its| its.may_be_stalled())
+        };
+        if latest.time >= due
+            && (newest.is_within(BLOCK_LIFE_IN_DOUBT)
+                || newest.is_within(BLOCK_LIFE) && is_untroubled().await)
+        {
+            return Ok(());
+        }
+        let probe = Box::pin(self.client.close_period(due.max(latest.time.next())));
+        let Ok(Ok(closed)) = tokio::time::timeout_at(began + ANSWER_WAIT, probe).await else {
+            return Err(Kind::Unavailable.because(
+                "the network commits nothing that is dated by this machine's clock. `switchyard status` may say why",
+            ));
+        };
+        newest.note(closed.height, Instant::now());
+        Ok(())
+    }
+}
