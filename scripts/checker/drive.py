@@ -39,7 +39,7 @@ async def drive(args: argparse.Namespace) -> None:
                 target=work, args=(kind, args.folder, name, args.seed, float(rate)), daemon=True
             )
         )
-    watching = asyncio.create_task(cluster.watch())
+    watching = asyncio.gather(cluster.watch(), cluster.accept_undone_gaps())
     cluster.start(*range(cluster.n))
     assert await cluster.ready(), "the network did not start"
     cluster.start("observer-0", "observer-1", "adapter-0", "adapter-1")

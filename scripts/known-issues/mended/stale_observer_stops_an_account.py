@@ -39,7 +39,7 @@ with Net(4, "--accounts", 40_000, "--account-keys", 8, "--currencies", "EUR", po
     lose(net)
     net.until(30, "no resumption", "currency", "resume", "EUR")
     time.sleep(5)
-    need(bank.is_ready_within(30) and "undone" in bank.log(), bank.log())
+    need(bank.accept_gaps().is_ready_within(30) and "undone" in bank.log(), bank.log())
     print("the chain was at", lost, "and is at", net.settle()["height"])
     began = time.time()
     for account in range(12, 40_000, 4):  # each account's first payment since the loss

@@ -69,7 +69,7 @@ impl Adapter {
     pub(super) fn losses_list_their_blocks(&self, height: Height) -> bool {
         let epochs = self.client.epochs();
         let mut later = epochs.handoffs().recoveries().filter(|its| its.header.height > height);
-        later.all(|its| its.loss().is_none() || its.header.sealed_blocks().is_some())
+        later.all(|its| its.loss().is_none())
     }
 
     /// Whether the index has seen that the first loss after `height` has kept that block of the chain that it gave up.
