@@ -24,6 +24,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
 - [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
 - [A liar with no script](decisions/a-liar-with-no-script.md)
+- [A loss suspends every member's accounts](decisions/suspension-after-a-loss.md)
+- [A message without a copy](decisions/a-message-without-a-copy.md)
 - [A pace for reads](decisions/a-pace-for-reads.md)
 - [A pace that swung](decisions/a-pace-that-swung.md)
 - [A second path for links that lose packets](decisions/a-second-path.md)
@@ -130,6 +132,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The archive](decisions/the-archive.md)
 - [The backstop](decisions/the-backstop.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
+- [The directory states each bank's history](decisions/the-directory-states-each-banks-history.md)
 - [The ledger's notes](decisions/the-ledgers-notes.md)
 - [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)
 - [The pace follows queueing](decisions/pacing.md)
@@ -138,9 +141,11 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Thirty-one mechanisms](decisions/thirty-one-mechanisms.md)
 - [Three limits that no rule removes](decisions/three-limits-that-no-rule-removes.md)
 - [Two kinds of payment file that were guessed at](decisions/ambiguous-payment-files.md)
+- [Version 5 changes no members under `raft`](decisions/no-changes-of-members-under-raft.md)
 - [Votes share packets when no quorum waits for them](decisions/sharing-packets.md)
 - [What a client can make a validator hold or do](decisions/answering-clients.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
+- [What a message's digest shows](decisions/what-a-digest-shows.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
 - [What an ISO 20022 message asks for](decisions/what-an-iso-message-asks-for.md)
 - [What identifies an ISO 20022 payment](decisions/what-identifies-an-iso-payment.md)
@@ -485,6 +490,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An enquiry kept a hold's rejection through two losses](bugs/an-enquiry-kept-a-rejection-through-two-losses.md)
 - [An entry with a far snapshot ended all snapshots](bugs/a-far-snapshot-passed-the-audit.md)
 - [An expired spare certificate made a validator unready](bugs/a-spare-certificate-made-a-validator-unready.md)
+- [An heir that was deposed before it could make way](bugs/an-heir-deposed-before-it-could-make-way.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An idle adapter with a fast clock says that it is ready](bugs/an-idle-adapter-with-a-fast-clock-says-that-it-is-ready.md)
 - [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)

@@ -15,7 +15,8 @@ Three expected failures showed that.
 | A check for each question, with an empty block if none is recent | Chosen. |
 
 A question waits for a check that begins after it. That proves a fence and the newest block. The block must be at most five seconds old by the monotonic clock, and late enough to hold a payment that this machine has dated.
-Otherwise the adapter asks for such a block, as a statement does to close its period. That uses no key and no name. While its member's validator reports trouble, only a block of the last second counts.
+Otherwise the adapter asks for such a block, as a statement does to close its period. That uses no key and no name. While its member's validator is silent or reports trouble, only a block that it has asked for in the last second counts.
+A first version counted any block of the last second, and the test's stall began sooner than that.
 
 We had rejected asking the network, since anybody may ask for the status. All questions now share one check at a time, with 50 ms between checks.
 
@@ -28,7 +29,7 @@ For a cut, only that moment is left. For a stall in which validators still prove
 
 ## What it costs
 
-A status takes a round trip to the validators, and up to six seconds if they do not answer. A polled, idle network commits about 17,000 empty blocks a day, however many adapters it has.
+A status takes a round trip to the validators, and up to six seconds if they do not answer. A polled, idle network commits about 17,000 empty blocks a day, however many adapters it has. An adapter whose validator is down makes up to one a second.
 
 An empty block does not show a fault that stops only submissions. A payment that waits for 20 seconds still ends the adapter's tenure, and the status is then 503.
 

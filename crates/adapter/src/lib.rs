@@ -31,4 +31,5 @@ mod time;
 
 pub use books::gaps::accept_gaps;
 pub use books::stretch::Archive;
+pub use iso::export_directory;
 pub use service::{Options, Service, StartError};

@@ -9,7 +9,6 @@ pub mod gaps;
 pub mod index;
 pub mod index_writer;
 pub mod labels;
-mod likeness;
 mod losses;
 mod past;
 pub mod payment;

@@ -21,8 +21,8 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// A block shows for so long that the network commits. Anybody's block counts, so all adapters together make about one empty
 /// block in this time, and none unless somebody asks.
 const BLOCK_LIFE: Duration = Duration::from_secs(5);
-/// The same while the member's validator reports trouble.
-const BLOCK_LIFE_IN_DOUBT: Duration = Duration::from_secs(1);
+/// While the member's validator is silent or reports trouble, only a block that the adapter has asked for so lately counts.
+const PROBE_LIFE: Duration = Duration::from_secs(1);
 const OVERVIEW_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -37,6 +37,8 @@ struct Newest {
     height: Height,
     since: Option<Instant>,
     checked: Instant,
+    /// When the last block came that the adapter had asked for.
+    probed: Option<Instant>,
 }
 
 impl Newest {
@@ -45,10 +47,6 @@ impl Newest {
             (self.height, self.since) = (height, Some(self.checked));
         }
         self.checked = asked;
-    }
-
-    fn is_within(&self, span: Duration) -> bool {
-        self.since.is_some_and(|since| since.elapsed() < span)
     }
 }
 
@@ -86,8 +84,12 @@ impl Adapter {
 
     /// Answers questions, and notes the newest block between them.
     pub(super) async fn keep_checking(&self, tenure: &Tenure) -> Infallible {
-        let mut newest =
-            Newest { height: tenure.began, since: Some(Instant::now()), checked: Instant::now() };
+        let mut newest = Newest {
+            height: tenure.began,
+            since: Some(Instant::now()),
+            checked: Instant::now(),
+            probed: None,
+        };
         loop {
             sleep(CHECK_PAUSE).await;
             let is_asked = timeout(CHECK_INTERVAL, self.readiness.asked.notified()).await.is_ok();
@@ -119,11 +121,12 @@ impl Adapter {
         let due = Timestamp(now().0.saturating_sub(ID_EARLY_MAX.as_micros() as u64));
         let is_untroubled = async || {
             let overview = self.client.with_timeout(OVERVIEW_WAIT).overview(self.options.member).await;
-            !overview.is_ok_and(|its| its.may_be_stalled())
+            overview.is_ok_and(|its| !its.may_be_stalled())
         };
+        let is_within = |moment: Option<Instant>, span| moment.is_some_and(|moment| moment.elapsed() < span);
         if latest.time >= due
-            && (newest.is_within(BLOCK_LIFE_IN_DOUBT)
-                || newest.is_within(BLOCK_LIFE) && is_untroubled().await)
+            && is_within(newest.since, BLOCK_LIFE)
+            && (is_within(newest.probed, PROBE_LIFE) || is_untroubled().await)
         {
             return Ok(());
         }
@@ -134,6 +137,7 @@ impl Adapter {
             ));
         };
         newest.note(closed.height, Instant::now());
+        newest.probed = Some(Instant::now());
         Ok(())
     }
 }

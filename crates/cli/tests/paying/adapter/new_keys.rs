@@ -146,11 +146,12 @@ fn ask_between_two_rekeys(new: &str, next: &str, ask: fn(&Adapter) -> u16) -> (u
     let mut adapter = start(&net.folder, "first");
     eventually(|| (adapter.pay("warm", &order(8, 2, "0.01")).status == 200).then_some(()));
     net.processes.kill_all();
+    // Closing it would stop the adapter.
+    let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
+    let stored =
+        rusqlite::Connection::open_with_flags(net.folder.path("first/data/signed.db"), flags).unwrap();
     let signed = eventually(|| {
         adapter.pay("invoice", &order(8, 1, "0.01")).fails(504, "unknown");
-        let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
-        let stored =
-            rusqlite::Connection::open_with_flags(net.folder.path("first/data/signed.db"), flags).unwrap();
         let sql = "SELECT submissions FROM signed ORDER BY number DESC";
         let bytes: Vec<u8> = stored.query_row(sql, [], |row| row.get(0)).ok()?;
         let newest = borsh::from_slice::<Vec<Submission>>(&bytes).unwrap().pop();
@@ -228,7 +229,7 @@ fn lock_databases(folder: &Folder) -> [rusqlite::Connection; 2] {
 fn expect_the_standby_to_stay(folder: &Folder, first: &Adapter, locks: [rusqlite::Connection; 2]) {
     let standby = start_adapter(folder, 0, "standby");
     standby.pay("second", &order(0, 1, "0.01")).json(200);
-    drop(locks);
+    locks.iter().for_each(|lock| lock.execute_batch("ROLLBACK").unwrap());
     let status = eventually(|| {
         Some(first.get("/v1/status")).filter(|it| it.status == 200 || it.body.contains("superseded"))
     });
