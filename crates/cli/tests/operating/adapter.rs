@@ -441,9 +441,10 @@ fn cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned() {
     assert_eq!(adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(), 0);
 }
 
+/// A loss of version 5 says which blocks may have had rivals. An earlier one does not.
 #[test]
-fn a_cursor_at_an_undone_rival_is_given_up_although_the_blocks_that_stand_are_pruned() {
-    let mut doomed = Doomed::start();
+fn a_cursor_at_an_undone_rival_is_refused_although_the_blocks_that_stand_are_pruned() {
+    let mut doomed = doomed_in_version_4();
     doomed.back_up(&doomed.pay(2)["height"]);
     doomed.pay(3);
     doomed.recover(&ALL);
@@ -454,7 +455,7 @@ fn a_cursor_at_an_undone_rival_is_given_up_although_the_blocks_that_stand_are_pr
     prune_up_to(recovery, &mut doomed, &adapter);
     let rival = |depth| format!("{}-{}", recovery.0 - depth, switchyard_types::Digest([1; 32]));
     let statuses = [1, 2].map(|depth| adapter.get(&format!("/v1/feed?after={}", rival(depth))).status);
-    assert_eq!(statuses, [409; 2], "the rivals' cursors get {statuses:?}");
+    assert_eq!(statuses, [410; 2], "the rivals' cursors get {statuses:?}");
 }
 
 #[test]
@@ -531,13 +532,7 @@ fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
 /// Such a loss names only the last block on which it has built.
 #[test]
 fn a_cursor_that_cannot_be_checked_after_a_loss_of_version_4_is_too_old() {
-    let mut spec =
-        switchyard_harness::testnet::Spec::local(4, 10, "pbft", switchyard_types::FaultModel::Byzantine)
-            .unwrap();
-    (spec.version, spec.test.opening_balance) = (switchyard_types::FormatVersion::V4, 1000);
-    let mut net = Net::write(&spec);
-    net.start_all();
-    let mut doomed = Doomed::of(net);
+    let mut doomed = doomed_in_version_4();
     let start = |doomed: &Doomed, dir: &str| {
         let line = format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0 --timeout 100");
         Adapter::start(doomed.net.folder.command(&line))
@@ -557,4 +552,14 @@ fn a_cursor_that_cannot_be_checked_after_a_loss_of_version_4_is_too_old() {
 
     newcomer.get(&format!("/v1/feed?after={kept}")).fails(410, "too_old");
     assert_eq!(witness.follow(&mut kept).len(), 0);
+}
+
+fn doomed_in_version_4() -> Doomed {
+    let mut spec =
+        switchyard_harness::testnet::Spec::local(4, 10, "pbft", switchyard_types::FaultModel::Byzantine)
+            .unwrap();
+    (spec.version, spec.test.opening_balance) = (switchyard_types::FormatVersion::V4, 1000);
+    let mut net = Net::write(&spec);
+    net.start_all();
+    Doomed::of(net)
 }

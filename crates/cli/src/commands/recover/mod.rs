@@ -62,6 +62,10 @@ enum Step {
         /// they accept it
         #[arg(long)]
         accept_loss: bool,
+        /// Go ahead although only replaced keys have certified the newest backup, and the few members that hold it could
+        /// have forged it. The decision names them
+        #[arg(long, requires = "accept_loss")]
+        trust_backups: bool,
         /// A number just above every account number that any member has ever been given. It is needed if too few
         /// validators remember those. All below it are used up for good
         #[arg(long, value_name = "N", requires = "accept_loss", value_parser = clap::value_parser!(u32).range(..i64::from(ACCOUNTS_MAX)))]
@@ -215,6 +219,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
     }
     let salvage = &undone.signed_salvage().cloned().unwrap_or_default();
     text += &kept::text(salvage);
+    text += &findings::forgery_text(&undone.sole_holders);
     for (kind, members, kept) in [
         ("validator", validator_keys, &salvage.validator_keys),
         ("operator", operator_keys, &salvage.operator_keys),
@@ -259,9 +264,12 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, next_account, retiring, asking } => {
+        Step::Propose { file, accept_loss, trust_backups, next_account, retiring, asking } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client, &LostChains::default()).await?;
+            if accept_loss && !trust_backups && !findings.has_quorum() {
+                findings.require_witnesses()?;
+            }
             if accept_loss
                 && !findings.has_quorum()
                 && standstill::copy_from(&client, &asking, &findings).await?
@@ -293,6 +301,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
             let findings = asking.findings(&client, &file.lost).await?;
             findings.require_sound(&file.motion)?;
+            findings.require_sealed_listed((&client, asking.net.timeout), &file.motion).await?;
             asking
                 .outside
                 .require_kept((&client, asking.net.timeout), &findings.epochs, &file.motion)
@@ -335,6 +344,7 @@ async fn submit(
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
+        findings.require_sealed_listed((client, asking.net.timeout), decision).await?;
         asking.outside.require_kept((client, asking.net.timeout), &findings.epochs, decision).await?;
         findings.require_fit_to_send(decision)?;
         approved.check(Generation::first(client.network_id()), &findings.epochs.electorate()).map_err(

@@ -88,10 +88,12 @@ impl Chain {
         let is_kept =
             is_same || own.proposal == self.tree.anchor.id || self.tree.descends(closing, own.proposal);
         let newest = self.newest_after(decision.base.proposal)?;
+        let kept = self.headers_under(decision.base).take(SEALED_LISTED_MAX).chain([&self.tip]);
+        let blocks = kept.map(|header| (header.height, header.hash())).collect();
         // Those that it does not cover were never executed.
         let losses = Vec::new();
         let seal_left_out = (!is_kept).then_some(own.height);
-        Some((decision, Base { newest: (newest.height, newest.hash()), losses, seal_left_out }))
+        Some((decision, Base { newest: (newest.height, newest.hash()), blocks, losses, seal_left_out }))
     }
 
     /// Says once why a decision cannot be judged, if it builds on this `smuggled` proposal.

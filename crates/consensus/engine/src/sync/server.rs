@@ -65,6 +65,11 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
                 eras.iter().take(eras_max(chain.epochs.current().committee())).cloned().collect(),
             )])
         }
+        Request::Headers { proposal } => {
+            let executed = chain.tree.ancestry(proposal).filter_map(|node| node.executed.as_ref());
+            let headers = executed.flat_map(|its| its.execution.headers.iter().rev());
+            Some(vec![Message::Headers(headers.take(SEALED_LISTED_MAX).cloned().collect())])
+        }
         Request::Stretch { epoch, after, .. } if (epoch, after) >= (own_epoch, certified) => Some(Vec::new()),
         // A decision has ended the epoch short of where the asker is, which the certificate shows it.
         Request::Stretch { epoch, after, .. } => {

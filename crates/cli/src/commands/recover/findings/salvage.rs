@@ -34,7 +34,9 @@ impl Findings {
             && self.sealed_losses().iter().any(|loss| loss.version >= Some(FormatVersion::V4));
         let mut salvage = Salvage { adopts_base, ..Salvage::default() };
         self.keep_seats_of(self.newest_lost().unwrap_or(&self.epochs), base, &mut salvage);
-        let room = |salvage: &Salvage| SALVAGE_BYTES_MAX.saturating_sub(encode(salvage).len());
+        let room = |salvage: &Salvage| {
+            (SALVAGE_BYTES_MAX - self.room_for_sealed()).saturating_sub(encode(salvage).len())
+        };
         // Dismissals are few, and a false one gives nobody authority.
         let is_dismissal = |(_, its): &(_, StandingOrder)| matches!(its, StandingOrder::Dismiss { .. });
         salvage.orders = self.last_words(true).into_iter().filter(is_dismissal).collect();
