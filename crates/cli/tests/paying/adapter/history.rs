@@ -70,7 +70,7 @@ fn an_adapter_pays_only_if_it_has_all_keys_or_its_gap_is_accepted() {
     for dir in ["lost", "stale", "kept"] {
         let adapter = start(&calendar, dir);
         if dir != "kept" {
-            adapter.pay("newest", &order).fails(503, "history_missing");
+            adapter.pay("unused", &order).fails(503, "history_missing");
             adapter.accept_gaps();
         }
         assert_eq!(adapter.pay("newest", &order).json(200)["repeat"], dir != "lost");
