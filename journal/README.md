@@ -34,6 +34,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A stream for the Python client](decisions/a-stream-for-python.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [A thousand validators](decisions/a-thousand-validators.md)
 - [An adapter checks its database at every start, and watches its files](decisions/an-adapter-checks-its-database-at-every-start.md)
+- [An adapter fails closed](decisions/an-adapter-fails-closed.md)
+- [An adapter's status asks the network](decisions/an-adapter-s-status-asks-the-network.md)
 - [An archive that nobody has reached since a loss](decisions/an-archive-that-nobody-has-reached.md)
 - [An intake on three threads](decisions/an-intake-on-three-threads.md)
 - [Catching a censor without letting a liar depose an honest leader](decisions/catching-censors.md). *Superseded in part by [One deadline for a leader](decisions/one-deadline.md).*
