@@ -74,7 +74,7 @@ impl Overview {
 
     /// Whether it has work waiting, or any reason why a payment from this machine might have to wait.
     pub fn may_be_stalled(&self) -> bool {
-        let clocks_differ = Self::clock_gap(self.wall_time, self.wall_time).is_some();
+        let clocks_differ = (crate::now() - self.wall_time).max(self.wall_time - crate::now()) > ID_EARLY_MAX;
         self.waiting_us > 0 || self.awaits_clocks || clocks_differ || self.check_ready().is_err()
     }
 
