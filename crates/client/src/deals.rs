@@ -300,7 +300,7 @@ async fn ask(
 
 fn judge(
     deal: &Deal,
-    Records { time, proved, end }: &Records,
+    Records { time, proved, end, .. }: &Records,
 ) -> Result<Backing<Option<DealStatus>>, Setback> {
     let backing = if proved[0].is_some() { Backing::Proof } else { Backing::Word };
     let (state, count, ended) = match proved[0].or(*end) {
@@ -334,7 +334,7 @@ mod tests {
             Some(HoldRecord { id, until, placed: Height(1), ended: None, room, is_named: true, kind })
         };
         let state =
-            |time, proved: [_; 3]| match judge(&deal, &Records { time, proved: proved.into(), end: None }) {
+            |time, proved: [_; 3]| match judge(&deal, &Records { time, proved: proved.into(), end: None, labels: None }) {
                 Ok(Backing::Proof(status)) => ("proof", status.map(|status| status.state)),
                 Ok(Backing::Word(status)) => ("word", status.map(|status| status.state)),
                 Err(_) => ("lie", None),

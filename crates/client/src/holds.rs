@@ -83,7 +83,12 @@ impl HoldAnswer {
 impl Client {
     /// The hold's latest state. Fails with [`Error::UnknownHold`] if the ledger has no record of it.
     pub async fn hold(&self, id: HoldId) -> Result<Hold, Error> {
-        let (mut hold, is_proved) = self.hold_record(id).await?;
+        Ok(self.labelled_hold(id, false).await?.0)
+    }
+
+    /// If it `wants_labels`, also those that the state keeps for an open hold.
+    async fn labelled_hold(&self, id: HoldId, wants_labels: bool) -> Result<(Hold, Option<HoldLabels>), Error> {
+        let (mut hold, is_proved, mut labels) = self.hold_record(id, wants_labels).await?;
         if let Some(word) = hold.filter(|_| self.only.is_some() && !is_proved)
             && !self
                 .hasty()
@@ -91,19 +96,20 @@ impl Client {
                 .await
                 .is_ok_and(|end| word.ended_by(end.line()) == Some(word))
         {
-            (hold, _) = self.unbound().hold_record(id).await.map_err(unproved)?;
+            (hold, _, labels) = self.unbound().hold_record(id, wants_labels).await.map_err(unproved)?;
         }
-        hold.ok_or(Error::UnknownHold { id })
+        Ok((hold.ok_or(Error::UnknownHold { id })?, labels))
     }
 
     /// Also says whether the answer has a proof.
-    async fn hold_record(&self, id: HoldId) -> Result<(Option<Hold>, bool), Error> {
+    async fn hold_record(&self, id: HoldId, wants_labels: bool) -> Result<(Option<Hold>, bool, Option<HoldLabels>), Error> {
         let ask = |client, link: std::sync::Arc<_>, floor| async move {
-            let found = records::ask(&client, &link, &[id], floor).await?;
+            let ids = &[id, labels_id(id)][..=usize::from(wants_labels)];
+            let found = records::ask(&client, &link, ids, floor).await?;
             Ok(if found.proved[0].is_some() {
-                Backing::Proof((found.proved[0].and_then(Hold::of), true))
+                Backing::Proof((found.proved[0].and_then(Hold::of), true, found.labels))
             } else {
-                Backing::Word((found.end.and_then(Hold::of), false))
+                Backing::Word((found.end.and_then(Hold::of), false, None))
             })
         };
         self.latest_or_agreed(ask).await
@@ -137,7 +143,7 @@ impl Client {
     /// Accepts or rejects a hold with its payee's key. Call it again after any error: if the hold has ended in just that
     /// way, the result is a repeat. Only [`Error::UnknownHold`] is final. The payee's feed then shows how the hold has ended.
     ///
-    /// A payee that has the line which `placed` the hold, from its feed or from a receipt, saves two reads by giving it. With
+    /// A payee that has the line which `placed` the hold, from its feed or from a receipt, saves a read by giving it. With
     /// that line, the call also finds the end of a hold that the ledger has forgotten, unless the blocks of its time are pruned.
     pub async fn answer_hold(
         &self,
@@ -149,13 +155,15 @@ impl Client {
         let placed = match placed {
             Some(placed) => placed,
             None => {
-                let hold @ Hold { payer: from, payee: to, amount, .. } = self.hold(id).await?;
+                let (hold @ Hold { payer: from, payee: to, amount, .. }, labels) = self.labelled_hold(id, true).await?;
                 if let Some(ended) = self.answered_before(&hold, answer).await {
                     return self.require_payee(keys, to, &ended).await.map(|()| ended);
                 }
-                // A hold may outlive its block, and only its reference and its identity are lost with that.
-                let bare = || Transfer { from, to, amount, reference: String::new() }.into();
-                Box::pin(self.placing_line(&hold)).await?.unwrap_or_else(bare)
+                let line = |labels: HoldLabels| labels.line(Operation::Hold { until: hold.until }, [from, to], amount);
+                match labels {
+                    Some(labels) => line(labels),
+                    None => Box::pin(self.placing_line(&hold)).await?.unwrap_or_else(|| line(HoldLabels::BLANK)),
+                }
             }
         };
         let Transfer { from, to, amount, .. } = placed.transfer;
@@ -202,6 +210,8 @@ impl Client {
         }
     }
 
+    /// Only its block has the labels of a hold from before version 5.
+    ///
     /// None if its block is pruned, or if a longer wait for a source that may hold it would risk the hold's deadline.
     async fn placing_line(&self, hold: &Hold) -> Result<Option<Line>, Error> {
         let read = |client: Self| async move { Ok(client.hold_placement(hold).await?.line().to_line()) };

@@ -84,8 +84,11 @@ pub(crate) struct Records {
     pub proved: Vec<Option<HoldRecord>>,
     /// The first id's end, on the validator's word.
     pub end: Option<HoldRecord>,
+    /// Those of the first id's open hold, if they were asked for and the state has them.
+    pub labels: Option<HoldLabels>,
 }
 
+/// The second of the `ids` may be the first one's [`labels_id`].
 pub(crate) async fn ask(
     client: &Client,
     link: &Link,
@@ -100,12 +103,20 @@ pub(crate) async fn ask(
         return Err(Setback::lie("it answers another question"));
     }
     let header = challenge.check(client, link, &block.unwrap_or_default(), floor).await?;
-    let check = |(id, proof): (_, &bytes::Bytes)| match proof.is_empty() {
-        true => Ok(None),
-        false => Ok(Some(decode::<HoldProof>(proof)?.check(id, &header)?)),
+    let decoded = |proof: &bytes::Bytes| (!proof.is_empty()).then(|| decode::<HoldProof>(proof)).transpose();
+    let mut proofs = proofs.iter().map(decoded).collect::<Result<Vec<_>, Setback>>()?;
+    let of_labels = (ids.get(1) == Some(&labels_id(ids[0]))).then(|| proofs[1].take());
+    let check = |(id, proof): (_, &Option<HoldProof>)| proof.as_ref().map(|its| its.check(id, &header)).transpose();
+    let proved = ids.iter().zip(&proofs).map(check).collect::<Result<Vec<_>, _>>()?;
+    let open = proofs[0].as_ref().filter(|_| proved[0].is_some_and(|record| record.ended.is_none()));
+    let labels = match open.map(HoldProof::label_tail).zip(of_labels) {
+        Some((LabelTail::Cell(cell), Some(proof))) => Some(proof.check_labels(cell, &header)?),
+        Some((LabelTail::Cell(_), None)) => return Err(Setback::lie("it leaves out a hold's labels")),
+        Some((LabelTail::BLANK, _)) => Some(HoldLabels::BLANK),
+        _ => None,
     };
-    let proved = ids.iter().zip(&proofs).map(check).collect::<Result<_, Setback>>()?;
-    Ok(Records { time: header.time, proved, end: (!end.is_empty()).then(|| decode(&end)).transpose()? })
+    let end = (!end.is_empty()).then(|| decode(&end)).transpose()?;
+    Ok(Records { time: header.time, proved, end, labels })
 }
 
 impl Client {

@@ -98,7 +98,7 @@ pub struct HoldRecord {
     pub placed: Height,
     pub ended: Option<Height>,
     pub room: HoldRoom,
-    /// Its end is remembered for good.
+    /// Its end is remembered for good. From version 5 on, so is that of every deal.
     pub is_named: bool,
     pub kind: HoldKind,
 }
@@ -246,7 +246,7 @@ impl std::io::Write for CellWriter<'_> {
 }
 
 /// Money that the ledger itself gives back to a payer: an expired hold, or a share of a deal that has failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Release {
     pub payer: AccountId,
     /// For a share of a deal, the payer again.
@@ -254,14 +254,40 @@ pub struct Release {
     pub amount: u64,
     /// The id of the hold or of the deal.
     pub hold: HoldId,
+    /// Those of a hold that was placed in version 5 or later.
+    pub labels: HoldLabels,
+}
+
+/// No account's number has this bit. In a release's payer it says that labels follow.
+const HAS_LABELS: u32 = 1 << 31;
+
+impl BorshSerialize for Release {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let labels = Some(&self.labels).filter(|labels| **labels != HoldLabels::BLANK);
+        (self.payer.0 | labels.map_or(0, |_| HAS_LABELS), self.payee, self.amount, self.hold).serialize(writer)?;
+        optional::write_if(&labels, writer)
+    }
+}
+
+impl BorshDeserialize for Release {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (payer, payee, amount, hold): (u32, _, _, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let labels = match optional::read_if(payer & HAS_LABELS != 0, reader)? {
+            Some(HoldLabels::BLANK) => return Err(std::io::Error::other("a release announces labels, and has none")),
+            labels => labels.unwrap_or(HoldLabels::BLANK),
+        };
+        Ok(Self { payer: AccountId(payer & !HAS_LABELS), payee, amount, hold, labels })
+    }
 }
 
 impl Release {
+    /// The length of its encoding, if it has labels.
+    pub const BYTES_MAX: usize = 48 + size_of::<HoldLabels>();
+
     /// What stands for it in a block of this `time`, with the outcome [`Outcome::Released`].
     pub fn submission(&self, time: Timestamp, generation: Generation) -> Submission {
-        let Self { payer: from, payee: to, amount, hold } = *self;
-        let line =
-            Line::new(Operation::Release { hold }, Transfer { from, to, amount, reference: String::new() });
+        let Self { payer: from, payee: to, amount, hold, labels } = *self;
+        let line = labels.line(Operation::Release { hold }, [from, to], amount);
         let id =
             SubmissionId::new(time, share_id(hold, from).0.first_chunk().expect("a digest has 32 bytes"));
         let content =
@@ -303,7 +329,7 @@ mod tests {
         let (payer, generation) = (AccountId(0), Generation(Digest::ZERO));
         let [first, second] = [0, 1].map(|line| {
             let hold = hold_id(generation.mark(), payer, SubmissionId::new(Timestamp(0), &[0; 10]), line);
-            Release { payer, payee: payer, amount: 1, hold }.submission(Timestamp(0), generation).content.id
+            Release { payer, payee: payer, amount: 1, hold, labels: HoldLabels::BLANK }.submission(Timestamp(0), generation).content.id
         });
         assert_ne!(first, second);
     }

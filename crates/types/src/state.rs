@@ -43,7 +43,7 @@ pub enum Table {
     Reserves,
     /// A [`KeyCell`] for each key.
     Keys,
-    /// A [`HoldRecord`] for each hold, deal and share of a deal that is open or has lately ended.
+    /// A [`HoldRecord`] for each hold, deal and share of a deal that is open or has lately ended, and the [`HoldLabels`] of open holds.
     Holds,
 }
 

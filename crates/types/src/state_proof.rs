@@ -132,6 +132,17 @@ impl HoldProof {
         let record = self.leaf.cell(&self.summary, Table::Holds, self.cell).and_then(HoldRecord::read);
         against(header, self.summary.root(), record.filter(|record| record.id == *id))
     }
+
+    /// What the cell says of its hold's labels. The proof must have been checked, and the hold must be open.
+    pub fn label_tail(&self) -> LabelTail {
+        Table::Holds.cell_in(&self.leaf.leaf, self.cell).map_or(LabelTail::Unknown, LabelTail::read)
+    }
+
+    /// The labels in the cell with this `number` after the block of `header`.
+    pub fn check_labels(&self, number: u32, header: &Header) -> Result<HoldLabels, ProofError> {
+        let labels = self.leaf.cell(&self.summary, Table::Holds, number).and_then(HoldLabels::read);
+        against(header, self.summary.root(), labels)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -48,7 +48,7 @@ class Operations(State):
         if line.until > self.time + MONTH:
             return "deadline_too_far"
         self.move(line.frm, -line.amount, line.amount)
-        labels = (line.ref, line.tag) if self.config.version >= 4 else None
+        labels = (line.ref, line.tag, self.config.version) if self.config.version >= 4 else None
         self.put(key, Hold(*line[1:4], line.until, "open", 0, self.height, None, bool(s.name), labels))
         self.effects = [(line.frm, "held", line.amount)]
         return "held"
@@ -70,6 +70,7 @@ class Operations(State):
         if claimed == "unknown_hold" and self.time > x.until + MEMORY:
             return claimed
         relabels = x.labels and (line.ref not in ("", x.labels[0]) or line.tag not in (None, x.labels[1]))
+        relabels = relabels or (x.labels and x.labels[2] >= 5 and line.tag != x.labels[1])
         if relabels and x.state == "open":  # Only an open hold's cell has its labels.
             return "unknown_hold"
         if x.state in ("accepted", "rejected"):

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::booked::Booked;
 use super::index::{Among, Cursor, Index};
-use super::labels::Placings;
+use super::labels::has_true_labels;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::problem::{Kind, Problem, Result, require};
@@ -130,7 +130,7 @@ impl Adapter {
 
     /// The caller's entries with `tag`: those of the payment, of the end of its hold, and of its returns.
     pub async fn tagged(&self, caller: &Caller, tag: Tag) -> Result<Vec<Entry>> {
-        let read = |index: &Index| index.tagged(caller, tag);
+        let read = |index: &Index| index.tagged(caller, tag, self.labels_checked_since());
         self.entries(caller, &self.in_time(self.read_fresh(read)).await?).await
     }
 
@@ -151,19 +151,26 @@ impl Adapter {
                 entries.push(Entry { row: booked.row(effect), unit: units[&effect.posting.account] });
             }
         }
-        let placings = Placings::of(entries.iter().map(|entry| &entry.row), &self.index)?;
+        let placings = self.placings(entries.iter().map(|entry| &entry.row))?;
         entries.iter_mut().for_each(|entry| placings.label(&mut entry.row));
         Ok(entries)
     }
 }
 
 impl Index {
-    pub(super) fn tagged(&self, caller: &Caller, tag: Tag) -> Result<Vec<Booked>> {
+    /// See [`has_true_labels`] for `checked_since`.
+    pub(super) fn tagged(&self, caller: &Caller, tag: Tag, checked_since: switchyard_types::Timestamp) -> Result<Vec<Booked>> {
         let mut lines = Vec::new();
-        self.scan(Among::Tagged(tag), |first| {
-            if first.line.as_ref().accounts().any(|account| caller.lists(account)) {
-                let payment = self.complete(first)?;
-                lines.extend([payment.first].into_iter().chain(payment.end));
+        let mut add = |booked: Booked| {
+            if booked.line.as_ref().accounts().any(|account| caller.lists(account)) {
+                match booked.hold.filter(|_| booked.hold_end().is_some()) {
+                    None => {
+                        let payment = self.complete(booked)?;
+                        lines.extend([payment.first].into_iter().chain(payment.end));
+                    }
+                    Some(hold) if self.of_hold(hold)?.iter().any(|its| its.placed_hold().is_some()) => {}
+                    Some(_) => lines.extend(has_true_labels(&booked.line, booked.time, checked_since).then_some(booked)),
+                }
             }
             require!(
                 lines.len() <= TAGGED_LINES_MAX,
@@ -171,7 +178,9 @@ impl Index {
                 "over {TAGGED_LINES_MAX} lines have this tag. The feed has them all"
             );
             Ok(ControlFlow::Continue(()))
-        })?;
+        };
+        self.scan(Among::Tagged(tag), &mut add)?;
+        self.scan(Among::Ending(tag), &mut add)?;
         lines.sort_by_key(|booked| (booked.height, booked.index));
         Ok(lines)
     }

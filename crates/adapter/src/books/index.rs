@@ -72,6 +72,13 @@ pub enum Among {
     Sent(Tag),
     /// The lines with this tag, other than those that end holds.
     Tagged(Tag),
+    /// The lines with this tag that have ended holds.
+    Ending(Tag),
+}
+
+/// What the ends of holds are filed under, apart from the payments with their tag.
+pub(super) fn end_mark(tag: Tag) -> i64 {
+    !mark(&tag.0)
 }
 
 pub struct Index(pub(super) Readers);
@@ -143,26 +150,30 @@ impl Index {
     /// Shows `visit` the lines in the order of the chain, until it has seen enough.
     pub fn scan(&self, among: Among, mut visit: impl FnMut(Booked) -> Result<ControlFlow<()>>) -> Result<()> {
         // SQLite would prepare the statement anew for each use if its limit were a bare parameter.
-        let (sql, Tag(bytes)) = match among {
+        let (sql, sought) = match among {
             Among::Sent(key) => {
-                ("SELECT line FROM lines WHERE key = ?1 AND place > ?2 ORDER BY place LIMIT ?3 + 0", key)
+                ("SELECT line FROM lines WHERE key = ?1 AND place > ?2 ORDER BY place LIMIT ?3 + 0", mark(&key.0))
             }
             Among::Tagged(tag) => (
                 "SELECT line, place FROM lines WHERE key = ?1 AND place > ?2
                  UNION ALL SELECT line, place FROM lines WHERE tag = ?1 AND place > ?2 ORDER BY place LIMIT ?3 + 0",
-                tag,
+                mark(&tag.0),
             ),
+            Among::Ending(tag) => {
+                ("SELECT line FROM lines WHERE tag = ?1 AND place > ?2 ORDER BY place LIMIT ?3 + 0", end_mark(tag))
+            }
         };
         let mut after = 0;
         let mut has_more = || -> Result<bool> {
             let page: Vec<Booked> =
-                self.0.query(sql, [mark(&bytes), after, SCAN_PAGE_LINES as i64], |row| decode(row, 0))?;
+                self.0.query(sql, [sought, after, SCAN_PAGE_LINES as i64], |row| decode(row, 0))?;
             let is_full = page.len() == SCAN_PAGE_LINES;
             for booked in page {
                 after = place(booked.height, booked.index);
                 let is_among = match among {
                     Among::Sent(key) => Tag::key_of(&booked.line.detail) == Some(key),
                     Among::Tagged(tag) => booked.line.detail.tag == Some(tag.0),
+                    Among::Ending(tag) => booked.line.detail.tag == Some(tag.0) && booked.hold_end().is_some(),
                 };
                 if is_among && visit(booked)?.is_break() {
                     return Ok(false);

@@ -7,7 +7,7 @@ use switchyard_client::{Bookmark, FeedBlock, Row};
 use switchyard_types::*;
 
 use super::booked::Booked;
-use super::index::{OF_HOLD, mark, place};
+use super::index::{OF_HOLD, end_mark, mark, place};
 use super::payment::Payment;
 use super::pruner::Pruner;
 use super::retired;
@@ -157,9 +157,13 @@ fn marks(rows: &[Row]) -> Option<[Option<i64>; 3]> {
     let Row { line, outcome, hold, .. } = &rows[0];
     let is_own = rows.iter().any(|row| row.effect.posting.account == line.as_ref().actor());
     let (key, tag) = (Tag::key_of(&line.detail).filter(|_| is_own), line.detail.tag.map(Tag));
-    let is_answer = matches!(line.detail.operation, Operation::Accept { .. } | Operation::Reject { .. });
-    let (tag, hold) = (tag.filter(|_| tag != key && !is_answer), hold.filter(|_| outcome.is_success()));
-    let marks = [key.map(|key| mark(&key.0)), tag.map(|tag| mark(&tag.0)), hold.map(|hold| mark(&hold.0))];
+    let tag = match line.detail.operation {
+        Operation::Accept { .. } | Operation::Reject { .. } | Operation::Release { .. } => {
+            tag.filter(|_| outcome.is_success()).map(end_mark)
+        }
+        _ => tag.filter(|_| tag != key).map(|tag| mark(&tag.0)),
+    };
+    let marks = [key.map(|key| mark(&key.0)), tag, hold.filter(|_| outcome.is_success()).map(|hold| mark(&hold.0))];
     (is_own || outcome.is_success()).then_some(marks)
 }
 

@@ -66,7 +66,8 @@ impl Books {
     }
 
     fn release(&mut self, days_ago: u32, placed: Booked) {
-        let line = Line::new(Operation::Release { hold: placed.hold.unwrap() }, placed.line.transfer);
+        let (operation, Line { transfer, detail }) = (Operation::Release { hold: placed.hold.unwrap() }, placed.line);
+        let line = Line { transfer, detail: LineDetail { operation, ..detail } };
         self.add(days_ago, line, Outcome::Released);
     }
 
@@ -242,17 +243,19 @@ fn a_hold_that_a_second_loss_brings_back_is_no_longer_rejected() {
     assert!(!books.index.payment_of(placed).unwrap().is_rejected());
 }
 
-/// A known issue: only the line that has placed a hold says truly what its tag is.
 #[test]
-#[should_panic = "the hold's end is missing"]
 fn a_tag_has_the_end_of_a_hold_whose_first_block_is_pruned() {
-    let (placed, mut books) = (Books::new().hold(10, KEY), Books::new());
-    books.release(0, placed);
-    assert_eq!(
-        books.index.tagged(&Caller::of_all_accounts(), KEY).unwrap().len(),
-        1,
-        "the hold's end is missing"
-    );
+    let tagged = |books: &Books, since| books.index.tagged(&Caller::of_all_accounts(), KEY, since).unwrap().len();
+    let (mut whole, mut released, mut accepted) = (Books::new(), Books::new(), Books::new());
+    let placed = whole.hold(10, KEY);
+    [&mut whole, &mut released].into_iter().for_each(|books| books.release(0, placed.clone()));
+    let mut accept = placed.line;
+    accept.detail.operation = Operation::Accept { hold: placed.hold.unwrap(), held: accept.transfer.amount };
+    accepted.add(0, accept.clone(), Outcome::Frozen);
+    accepted.add(0, accept, Outcome::Settled);
+    let all = [&whole, &released, &accepted];
+    assert_eq!(all.map(|books| tagged(books, Timestamp(0))), [2, 1, 1], "the hold's end is missing");
+    assert_eq!(all.map(|books| tagged(books, Timestamp(u64::MAX))), [2, 1, 0], "a payee has chosen the tag");
 }
 
 /// A known issue: the index has only the place of the first payment, and nothing of its earlier returns.

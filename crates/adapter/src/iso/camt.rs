@@ -50,7 +50,7 @@ impl Adapter {
 
     /// The holds behind these rows of an account's feed. It reads that of a message from the chain if it is older than the index.
     pub(super) async fn placings_in_feed(&self, account: AccountId, rows: &mut [Row]) -> Result<Placings> {
-        let placings = Placings::of(&*rows, &self.index)?;
+        let placings = self.placings(&*rows)?;
         match rows.iter().find(|row| lacks_hold(row, &placings)).map(|row| row.time) {
             Some(since) => {
                 Ok(self.in_time(self.label_statement(account, since, rows)).await.unwrap_or(placings))

@@ -181,3 +181,26 @@ fn a_pruned_refusal_is_retried_with_the_number_that_was_its_reference() {
     prune(folder);
     folder.run("submit mended.csv --only-refused").done();
 }
+
+#[test]
+fn the_end_of_a_hold_has_its_labels_although_its_first_block_is_pruned() {
+    let Net { folder, processes: _running } = &pruning_net(FormatVersion::NEWEST);
+    let tag = "00000000-0000-4000-8000-000000000001";
+    let place = |seconds| {
+        let line = format!("hold place --from 1 --to 2 --amount 5 --reference ORDER-1 --tag {tag} --expires-in {seconds}");
+        folder.run(&line).done()["hold"].as_str().unwrap().parse::<switchyard_types::HoldId>().unwrap()
+    };
+    let long = place(900);
+    prune(folder);
+    folder.run(&format!("hold accept {long}")).done();
+    let end_of = |id| {
+        folder.with_client(async |client, _| {
+            let end = client.hold_receipt(&client.hold(id).await.unwrap()).await.unwrap().line().to_line();
+            (end.detail.operation.name(), end.transfer.reference, end.detail.tag.is_some())
+        })
+    };
+    assert_eq!(end_of(long), ("accept", "ORDER-1".into(), true));
+    let short = place(3);
+    folder.await_status(|_| folder.run("balance 1").done()["held"] == 0);
+    assert_eq!(end_of(short), ("release", "ORDER-1".into(), true));
+}

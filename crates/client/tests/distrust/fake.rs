@@ -108,6 +108,8 @@ pub enum Conduct {
     RecallsEnd(HoldRecord),
     /// Has this record of any hold, and has pruned the block that placed it.
     KeepsOnly(HoldRecord),
+    /// It has pruned this block, and proves holds from its state.
+    KeepsOnlyState(Height),
     /// Answers one read just before that end, and then recalls it.
     AwaitsEnd(HoldRecord),
 }
@@ -483,7 +485,7 @@ impl Validator for Service {
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
         let (height, conduct) = (request.get_ref().height, self.0.admit_read().await?);
         if conduct == Conduct::Lacks(height)
-            || matches!(conduct, Conduct::KeepsOnly(its) if its.placed.0 == height)
+            || matches!(conduct, Conduct::KeepsOnly(HoldRecord { placed, .. }) | Conduct::KeepsOnlyState(placed) if placed.0 == height)
         {
             return Err(Refusal::new(Cause::Pruned, height + 1, "there is a gap").into());
         }
@@ -605,7 +607,13 @@ impl Validator for Service {
         };
         let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
         let (height, finality) = (chain.blocks.len() as u64, bytes(&chain.blocks.last().unwrap().0));
-        let proofs = vec![Bytes::new(); request.get_ref().ids.len() / size_of::<Digest>()];
+        let prove = |id: &[u8; 32]| {
+            let (id, ledger, at) = (Digest(*id), &chain.ledger, chain.ledger.certified().height);
+            let record = ledger.hold(&id, at).unwrap().map(|(_, proof)| proof);
+            let proof = record.or_else(|| ledger.hold_labels(&labels_id(id), at).unwrap());
+            proof.filter(|_| matches!(conduct, Conduct::KeepsOnlyState(_))).map(|its| bytes(&its)).unwrap_or_default()
+        };
+        let proofs = request.get_ref().ids.as_chunks().0.iter().map(prove).collect();
         Ok(Response::new(HoldsReply {
             block: Some(LatestBlock { height, finality, freshness }),
             proofs,

@@ -177,12 +177,9 @@ async fn a_block_is_given_up_only_without_validators_that_stay_away_and_may_all_
     assert_eq!(ends, cases.map(|case| case.3));
 }
 
-/// The reference of the accept of a hold with so long to live, whose block only an observer has that pauses.
-async fn reference_of_accept(life: Duration) -> String {
-    accept_beside(Pauses, life, Duration::from_secs(600)).await.unwrap()
-}
-
-async fn accept_beside(observer: Conduct, life: Duration, timeout: Duration) -> Result<String, Error> {
+/// The reference of the accept of a hold with so long to live, whose block only an `observer` has. Unless the validators
+/// `show_labels`, it is as a hold from before version 5.
+async fn accept_beside(observer: Conduct, show_labels: bool, life: Duration, timeout: Duration) -> Result<String, Error> {
     tick_while_idle();
     let net = Fakes::start(&[]);
     let (payer, payee, until) = (AccountId(0), AccountId(1), now() + life);
@@ -194,7 +191,7 @@ async fn accept_beside(observer: Conduct, life: Duration, timeout: Duration) -> 
     let room = HoldRoom { member: ValidatorId(0), is_long: false, is_pooled: false, key: None };
     let kind = HoldKind::Hold { payer, payee, amount: 5, state: HoldState::Open };
     let record = HoldRecord { id, until, placed, ended: None, room, is_named: false, kind };
-    (0..VALIDATORS).for_each(|validator| net.set(validator, KeepsOnly(record)));
+    (0..VALIDATORS).for_each(|validator| net.set(validator, if show_labels { KeepsOnlyState(placed) } else { KeepsOnly(record) }));
     let client = observed(&net, &[observer], true).with_timeout(timeout);
     let accept = switchyard_client::HoldAnswer::Accept(None);
     let answered = client.answer_hold(&TEST, id, None, accept).await?;
@@ -204,14 +201,14 @@ async fn accept_beside(observer: Conduct, life: Duration, timeout: Duration) -> 
 
 #[tokio::test(start_paused = true)]
 async fn an_accept_waits_for_the_only_holder_of_its_reference() {
-    assert_eq!(reference_of_accept(Duration::from_secs(3600)).await, "ORDER-1");
+    let reference = accept_beside(Pauses, false, Duration::from_secs(3600), Duration::from_secs(600)).await;
+    assert_eq!(reference.unwrap(), "ORDER-1");
 }
 
-/// A known issue. Nothing says whether the observer is back before the deadline, and an expiry would be worse.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reference is lost")]
 async fn a_late_accept_has_its_reference_although_its_only_holder_pauses() {
-    assert_eq!(reference_of_accept(Duration::from_secs(60)).await, "ORDER-1", "the reference is lost");
+    let reference = accept_beside(Pauses, true, Duration::from_secs(60), Duration::from_secs(600)).await;
+    assert_eq!(reference.unwrap(), "ORDER-1", "the reference is lost");
 }
 
 /// A known issue. The observer may only have paused, and no other source can give the block.
@@ -226,13 +223,10 @@ async fn known_bug_an_absent_observer_holds_up_a_read_of_a_block_that_it_alone_m
     assert!(began.elapsed() < timeout, "the read waits for its whole timeout");
 }
 
-/// A known issue. The accept would lose the reference for good, although the observer may be back in time.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the hold cannot be answered")]
-async fn known_bug_an_absent_observer_holds_up_the_answer_to_a_hold_whose_block_it_alone_may_have() {
-    let end = accept_beside(Frozen, Duration::from_secs(3600), Duration::from_secs(6)).await;
-    assert!(!matches!(end, Err(Error::MaybePruned { .. })), "the hold cannot be answered");
-    end.unwrap();
+async fn an_absent_observer_holds_up_no_answer_to_a_hold_whose_block_it_alone_may_have() {
+    let reference = accept_beside(Frozen, true, Duration::from_secs(3600), Duration::from_secs(6)).await;
+    assert_eq!(reference.unwrap(), "ORDER-1");
 }
 
 #[tokio::test(start_paused = true)]

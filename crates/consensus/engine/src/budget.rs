@@ -48,7 +48,7 @@ pub const SEQUENCE_WINDOW: u64 = 4096;
 pub const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3;
 /// The releases of a whole window of steps.
 pub const COMMIT_RELEASES_BYTES_MAX: usize =
-    SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * size_of::<Release>();
+    SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * Release::BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
 /// One author's newest parcels, whole or half built. The leader is sure of this room.
@@ -213,11 +213,13 @@ mod tests {
     #[test]
     fn a_window_of_releases_is_counted_and_has_no_more_lines_than_the_batches_may() {
         let (from, to) = (AccountId(0), AccountId(1));
-        let release = Release { payer: from, payee: to, amount: 1, hold: Digest::ZERO };
+        let labelled = Transfer { from, to, amount: 1, reference: "x".into() };
+        let labels = switchyard_types::HoldLabels::of((&labelled).into());
+        let release = Release { payer: from, payee: to, amount: 1, hold: Digest::ZERO, labels };
         let transfer = Transfer { from, to, amount: 1, reference: String::new() };
         let releases = SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX;
         assert!(releases <= PINNED_OR_UNWRITTEN_BYTES_MAX / encode(&transfer).len());
-        assert_eq!(encode(&release).len(), size_of::<Release>());
+        assert_eq!(encode(&release).len(), Release::BYTES_MAX);
     }
 
     #[test]

@@ -143,6 +143,15 @@ impl Ledger {
         }))
     }
 
+    /// The proof of the cell that has the labels of the hold `id` at a recent height, if one has.
+    pub fn hold_labels(&self, id: &HoldId, height: Height) -> Result<Option<HoldProof>, ReadError> {
+        let open = self.hold(id, height)?.filter(|(record, _)| record.ended.is_none());
+        Ok(open.and_then(|(_, proof)| match proof.label_tail() {
+            LabelTail::Cell(cell) => Some(HoldProof { cell, leaf: self.prove(Table::Holds, cell, height), ..proof }),
+            _ => None,
+        }))
+    }
+
     /// The open holds, deals and shares in these `cells` of their table, at a recent height. None once the cells
     /// start beyond the table, so a caller can list millions without holding the ledger for long.
     pub fn open_holds(

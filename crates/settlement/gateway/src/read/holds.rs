@@ -51,8 +51,11 @@ async fn read(turn: &Turn<'_>, ids: Arc<[Digest]>, needed: Height) -> Result<Hol
 fn prove(context: &Context, ids: &[Digest], needed: Height) -> Result<(Height, Vec<Bytes>), Refusal> {
     let height = context.with_ledger(|ledger| Ok(needed.max(ledger.certified().height)))?;
     let prove = |id| {
-        let found = context.with_ledger(|ledger| ledger.hold(id, height))?;
-        Ok(found.map(|(_, proof)| encode(&proof).into()).unwrap_or_default())
+        let found = context.with_ledger(|ledger| match ledger.hold(id, height)? {
+            Some((_, proof)) => Ok(Some(proof)),
+            None => ledger.hold_labels(&labels_id(*id), height),
+        })?;
+        Ok(found.map(|proof| encode(&proof).into()).unwrap_or_default())
     };
     Ok((height, ids.iter().map(prove).collect::<Result<_, Refusal>>()?))
 }

@@ -44,16 +44,18 @@ impl State {
     /// What the proposal is to end after its submissions, in the order of the entries. The block before it has the time
     /// `since`.
     pub fn overdue(&mut self, since: Timestamp, now: Timestamp) -> Vec<Overdue> {
-        let release = |HoldRecord { id, kind, .. }| match kind {
-            HoldKind::Hold { payer, payee, amount, .. } => Some(Release { payer, payee, amount, hold: id }),
+        let found = self.holds.overdue(now, expiries_allowed(since, now));
+        let release = |found @ &Found { record: HoldRecord { id, kind, .. }, .. }: &Found| match kind {
+            HoldKind::Hold { payer, payee, amount, .. } => {
+                Some(Release { payer, payee, amount, hold: id, labels: self.holds.labels(found) })
+            }
             HoldKind::Share { account, amount } => {
-                Some(Release { payer: account, payee: account, amount, hold: share_id(id, account) })
+                let (hold, labels) = (share_id(id, account), HoldLabels::BLANK);
+                Some(Release { payer: account, payee: account, amount, hold, labels })
             }
             HoldKind::Deal { .. } => None,
         };
-        let found = self.holds.overdue(now, expiries_allowed(since, now));
-        let mut overdue: Vec<_> =
-            found.into_iter().map(|found| Overdue { found, release: release(found.record) }).collect();
+        let mut overdue = Vec::from_iter(found.iter().map(|found| Overdue { found: *found, release: release(found) }));
         overdue.sort_by_key(|overdue| overdue.release);
         overdue
     }

@@ -6,7 +6,7 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::*;
 
-use super::table::{Found, LabelMarks};
+use super::table::Found;
 use crate::lines::{Occasion, Verdict, require};
 use crate::memo::prefix;
 use crate::names::day_of;
@@ -17,10 +17,10 @@ use crate::state::State;
 const SHORT_LIFE_MAX: Duration = Duration::from_secs(300);
 
 const LABEL: HashDomain = HashDomain::new("switchyard 4 hold label");
-const BLANK: [u8; 8] = [0xff; 8];
+const BLANK: [u8; 8] = LabelTail::BLANK_MARK;
 
-/// That of the reference, and that of the payment's identity: its tag, its digest and whether it is a return.
-fn label_marks(hold: &HoldId, Line { transfer, detail }: &Line) -> LabelMarks {
+/// All that version 4 kept: the mark of the reference, and that of the payment's identity: its tag, its digest and whether it is a return.
+fn label_marks(hold: &HoldId, Line { transfer, detail }: &Line) -> [[u8; 8]; 2] {
     let (reference, identity) = (&transfer.reference, (detail.tag, detail.digest, detail.is_return));
     [
         if reference.is_empty() { BLANK } else { prefix(LABEL.hash_value(&(hold, reference))) },
@@ -57,10 +57,14 @@ impl State {
         require(self.holds.find(id).is_none(), Outcome::DuplicateHold)?;
         let &Transfer { from: payer, to: payee, amount, .. } = transfer;
         let kind = HoldKind::Hold { payer, payee, amount, state: HoldState::Open };
-        let open = self.holds.insert(self.new_record((id, until, kind), (payer, member), 1, occasion)?);
-        if self.follows(FormatVersion::V4) {
-            self.holds.set_label_marks(&open, label_marks(id, line));
-        }
+        let record = self.new_record((id, until, kind), (payer, member), 1, occasion)?;
+        let tail = match self.governance.epoch.version {
+            version if version >= FormatVersion::V5 => self.holds.insert_labels(&HoldLabels::of(line.as_ref())),
+            FormatVersion::V4 => LabelTail::Marks(label_marks(id, line)),
+            _ => LabelTail::Unknown,
+        };
+        let open = self.holds.insert(record);
+        self.holds.set_label_tail(&open, tail);
         Ok(Outcome::Held)
     }
 
@@ -79,8 +83,8 @@ impl State {
         }
     }
 
-    /// The hold that a payee's line names, if it can still be answered. The payer's statement shows that line, so it may leave out
-    /// the hold's reference or its whole identity, but have no other.
+    /// The hold that a payee's line names, if it can still be answered. The payer's statement shows that line, so it may have
+    /// no labels other than the hold's.
     #[inline(always)]
     fn open_hold(
         &self,
@@ -96,14 +100,14 @@ impl State {
         require((payer, payee, amount) == (transfer.from, transfer.to, held), Outcome::UnknownHold)?;
         match state {
             HoldState::Open if now <= found.record.until => {
-                let agrees = |placed: LabelMarks| {
-                    label_marks(id, line)
-                        .into_iter()
-                        .zip(placed)
-                        .all(|(mark, placed)| mark == placed || mark == BLANK)
+                let agrees = match self.holds.label_tail(&found) {
+                    LabelTail::Cell(_) => self.holds.labels(&found).admit(HoldLabels::of(line.as_ref())),
+                    LabelTail::Marks(placed) => {
+                        label_marks(id, line).into_iter().zip(placed).all(|(mark, placed)| mark == placed || mark == BLANK)
+                    }
+                    LabelTail::Unknown => true,
                 };
-                require(self.holds.label_marks(&found).is_none_or(agrees), Outcome::UnknownHold)
-                    .map(|()| found)
+                require(agrees, Outcome::UnknownHold).map(|()| found)
             }
             HoldState::Open | HoldState::Expired => Err(Outcome::DeadlinePassed),
             HoldState::Accepted { .. } => Err(Outcome::AlreadyAccepted),
@@ -131,6 +135,7 @@ impl State {
             unreachable!("a hold ends only once")
         };
         *state = end;
+        self.holds.remove_labels(found);
         self.holds.replace(found, &record);
     }
 }

@@ -23,10 +23,6 @@ const TOGETHER: usize = 24;
 /// Where a free cell has a bit for each spare in its group. An id of zeros comes before.
 const SPARES: Range<usize> = 32..40;
 
-/// Short hashes of an open hold's reference and identity. They fill the end of its cell, which only an ended record needs.
-pub type LabelMarks = [[u8; 8]; 2];
-const LABEL_MARKS: Range<usize> = HOLD_CELL_BYTES - size_of::<LabelMarks>()..HOLD_CELL_BYTES;
-
 /// What follows from the cells.
 #[derive(Default)]
 struct Derived {
@@ -176,14 +172,38 @@ impl Holds {
         new.write(self.slots.column.change(*cell));
     }
 
-    pub fn set_label_marks(&mut self, open: &Found, marks: LabelMarks) {
-        self.slots.column.change(open.cell)[LABEL_MARKS].copy_from_slice(marks.as_flattened());
+    /// Gives `labels` a cell of their own, unless they are blank.
+    #[inline]
+    pub fn insert_labels(&mut self, labels: &HoldLabels) -> LabelTail {
+        if *labels == HoldLabels::BLANK {
+            return LabelTail::BLANK;
+        }
+        let spare = self.take_spare().inspect(|cell| *self.slots.column.change(*cell) = labels.cell());
+        LabelTail::Cell(spare.unwrap_or_else(|| self.slots.insert(labels.cell())))
     }
 
-    /// None for a hold that was placed before version 4.
-    pub fn label_marks(&self, open: &Found) -> Option<LabelMarks> {
-        let (marks, _) = self.slots.column.get(open.cell)[LABEL_MARKS].as_chunks();
-        Some([marks[0], marks[1]]).filter(|marks| *marks != LabelMarks::default())
+    pub fn set_label_tail(&mut self, open: &Found, tail: LabelTail) {
+        tail.write(self.slots.column.change(open.cell));
+    }
+
+    #[inline]
+    pub fn label_tail(&self, open: &Found) -> LabelTail {
+        LabelTail::read(self.slots.column.get(open.cell))
+    }
+
+    /// Those that the state keeps for an open hold.
+    #[inline]
+    pub fn labels(&self, open: &Found) -> HoldLabels {
+        let LabelTail::Cell(cell) = self.label_tail(open) else { return HoldLabels::BLANK };
+        HoldLabels::read(self.slots.column.get(cell)).expect("an open hold keeps its labels")
+    }
+
+    /// Must come before the hold's record is replaced.
+    #[inline]
+    pub fn remove_labels(&mut self, open: &Found) {
+        if let LabelTail::Cell(cell) = self.label_tail(open) {
+            self.slots.remove(cell);
+        }
     }
 
     pub fn remove(&mut self, Found { cell, record }: &Found) {

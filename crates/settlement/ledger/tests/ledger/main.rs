@@ -9,6 +9,7 @@ mod deals;
 mod epochs;
 mod extremes;
 mod founding;
+mod hold_labels;
 mod hold_room;
 mod holds;
 mod key_changes;

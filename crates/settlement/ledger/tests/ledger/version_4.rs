@@ -312,7 +312,10 @@ fn a_retry_needs_a_first_try_that_has_not_settled() {
 }
 
 fn activate(chain: &mut Chain) {
-    let version = FormatVersion::V4;
+    activate_version(chain, FormatVersion::V4);
+}
+
+pub fn activate_version(chain: &mut Chain, version: FormatVersion) {
     for validator in (0..MEMBERS).map(ValidatorId) {
         let key = chain.genesis.members[validator.index()].validator_key;
         let announcement = chain.submission(key, Action::Upgrade { validator, version });

@@ -60,7 +60,10 @@ impl Proof {
     pub fn take_step(&mut self, network: &NetworkId, step: &Step) -> Result<(), Flaw> {
         let Step { proposal, batches, execution } = step;
         let (id, sequence) = (proposal.id(), self.point.sequence.next());
-        self.count(borsh::object_length(step).map_err(|_| Flaw::TooLong)?, execution.releases.len())?;
+        let (bytes, releases) = (borsh::object_length(step).map_err(|_| Flaw::TooLong)?, &execution.releases);
+        // Each release counts as one with labels, so that there cannot be more of those without.
+        let unused = releases.iter().filter(|its| its.labels == HoldLabels::BLANK).count() * size_of::<HoldLabels>();
+        self.count(bytes + unused, releases.len())?;
         if proposal.sequence != sequence || self.proposal.is_some_and(|parent| parent != proposal.parent) {
             return Err(ProofError::BrokenChain.into());
         }
@@ -89,7 +92,7 @@ impl Proof {
     /// All that passes can go to disk before a certificate shows it to be false.
     fn count(&mut self, bytes: usize, releases: usize) -> Result<(), Flaw> {
         self.bytes += bytes + STEP_BYTES_MIN;
-        self.release_bytes += releases * size_of::<Release>();
+        self.release_bytes += releases * Release::BYTES_MAX;
         let fits = self.bytes - self.release_bytes <= COMMIT_BYTES_MAX
             && self.release_bytes <= COMMIT_RELEASES_BYTES_MAX;
         fits.then_some(()).ok_or(Flaw::TooLong)
@@ -136,8 +139,8 @@ mod tests {
         let (height, proposal, header, steps, bytes, release_bytes) = Default::default();
         let mut proof = Proof { point, height, proposal, header, steps, bytes, release_bytes };
         let step_bytes = PINNED_OR_UNWRITTEN_BYTES_MAX / SEQUENCE_WINDOW as usize
-            + PROPOSAL_EXPIRIES_MAX * size_of::<Release>();
+            + PROPOSAL_EXPIRIES_MAX * Release::BYTES_MAX;
         (0..SEQUENCE_WINDOW).for_each(|_| proof.count(step_bytes, PROPOSAL_EXPIRIES_MAX).unwrap());
-        assert!(matches!(proof.count(size_of::<Release>(), 1), Err(Flaw::TooLong)));
+        assert!(matches!(proof.count(Release::BYTES_MAX, 1), Err(Flaw::TooLong)));
     }
 }

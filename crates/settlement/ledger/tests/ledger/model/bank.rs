@@ -19,6 +19,9 @@ pub struct Bank {
     pub forgotten: BTreeMap<Digest, HoldRecord>,
     /// The deals that had a record at the last loss.
     pub stale: Vec<HoldRecord>,
+    /// The line that has placed each hold, and the version then.
+    pub placings: BTreeMap<HoldId, (Line, FormatVersion)>,
+    pub version: FormatVersion,
     capacity: Capacity,
     height: Height,
     now: u64,
@@ -42,6 +45,8 @@ impl Bank {
         let (fences, records, forgotten, height, now) = Default::default();
         Self {
             stale: Vec::new(),
+            placings: BTreeMap::new(),
+            version: genesis.format_version(),
             accounts: genesis.accounts.clone(),
             currencies,
             fences,
@@ -136,10 +141,12 @@ impl Bank {
                 let kind = HoldKind::Hold { payer: from, payee: to, amount, state: HoldState::Open };
                 self.record(&[(id, kind)], from, until, is_named)?;
                 self.reserve(from, amount);
+                self.placings.insert(id, (line.to_line(), self.version));
                 return Ok(Held);
             }
             Operation::Accept { hold, held } => {
                 self.check_open(&hold, (from, to, held))?;
+                self.check_labels(&hold, line)?;
                 self.check_parties(from, to, amount)?;
                 unless(self.currency_of(from).paused, Paused)?;
                 self.end_hold(&hold, HoldState::Accepted { amount });
@@ -148,6 +155,7 @@ impl Bank {
             }
             Operation::Reject { hold, reason } => {
                 self.check_open(&hold, (from, to, amount))?;
+                self.check_labels(&hold, line)?;
                 self.end_hold(&hold, HoldState::Rejected { reason });
                 return Ok(Released);
             }
@@ -247,6 +255,14 @@ impl Bank {
         unless(record.until.0 < self.now, DeadlinePassed)
     }
 
+    fn check_labels(&self, id: &HoldId, answer: LineRef) -> Result<(), Outcome> {
+        let (placed, version) = &self.placings[id];
+        let [own, its] = [answer.detail, &placed.detail].map(|its| (its.tag, its.digest, its.is_return));
+        let may_be_blank = *version < FormatVersion::V5 && own == (None, None, false);
+        let has_reference = ["", &placed.transfer.reference].contains(&&*answer.transfer.reference);
+        unless(*version >= FormatVersion::V4 && !(has_reference && (own == its || may_be_blank)), UnknownHold)
+    }
+
     /// Gives all of the money back to the payer.
     fn end_hold(&mut self, id: &HoldId, state: HoldState) {
         let record = self.records.get_mut(id).unwrap();
@@ -326,7 +342,9 @@ impl Bank {
                 HoldKind::Deal { .. } => self.advance(&id, 0, DealState::Expired, false),
                 HoldKind::Hold { payer, payee, amount, .. } => {
                     self.end_hold(&id, HoldState::Expired);
-                    releases.push(Release { payer, payee, amount, hold: id });
+                    let (line, version) = &self.placings[&id];
+                    let labels = if *version >= FormatVersion::V5 { HoldLabels::of(line.as_ref()) } else { HoldLabels::BLANK };
+                    releases.push(Release { payer, payee, amount, hold: id, labels });
                 }
                 HoldKind::Share { account, amount } => {
                     self.records.remove(&id);
@@ -336,6 +354,7 @@ impl Bank {
                         payee: account,
                         amount,
                         hold: share_id(id, account),
+                        labels: HoldLabels::BLANK,
                     });
                 }
             }

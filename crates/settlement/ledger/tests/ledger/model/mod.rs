@@ -272,6 +272,7 @@ impl Model {
         (header.entries, header.transfers, header.next_epoch) = (0, 0, None);
         header.protocol = Some(self.epoch.protocol.clone());
         self.ids.forget(header.time.0);
+        self.bank.version = self.epoch.version;
         self.bank.open_block(header.height, header.time.0);
     }
 

@@ -52,8 +52,18 @@ impl Workload {
             0 => Line::new(Operation::Issue, transfer(actor, to, amount)),
             1 => Line::new(Operation::Redeem, transfer(actor, actor, amount)),
             2..4 => transfer(actor, to, amount).into(),
-            _ => hold(actor, to, amount, self.deadline(now)),
+            _ => {
+                let until = self.deadline(now);
+                self.labelled(hold(actor, to, amount, until))
+            }
         }
+    }
+
+    fn labelled(&mut self, mut line: Line) -> Line {
+        line.transfer.reference = "x".repeat(*[0, 0, 1, 35].choose(&mut self.random).unwrap());
+        line.detail.tag = self.one_in(2).then_some([u8::from(self.one_in(2)); 16]);
+        line.detail.digest = self.one_in(3).then_some(Digest::ZERO);
+        line
     }
 
     /// Accepts or rejects a hold, which may have ended or been forgotten.
@@ -68,12 +78,12 @@ impl Workload {
         });
         let (hold, payer, payee, amount) = holds.choose(&mut self.random)?;
         let held = amount + u64::from(self.one_in(20));
-        Some(match *[held, held, held / 2].choose(&mut self.random).unwrap() {
-            _ if self.one_in(3) => {
-                Line::new(Operation::Reject { hold, reason: *b"AC04" }, transfer(payer, payee, held))
-            }
-            taken => Line::new(Operation::Accept { hold, held }, transfer(payer, payee, taken)),
-        })
+        let (operation, taken) = match *[held, held, held / 2].choose(&mut self.random).unwrap() {
+            _ if self.one_in(3) => (Operation::Reject { hold, reason: *b"AC04" }, held),
+            taken => (Operation::Accept { hold, held }, taken),
+        };
+        let line = HoldLabels::of(bank.placings[&hold].0.as_ref()).line(operation, [payer, payee].map(AccountId), taken);
+        Some(if self.one_in(6) { self.labelled(line) } else { line })
     }
 
     fn deal_line(&mut self, now: Timestamp, model: &Model) -> Line {
