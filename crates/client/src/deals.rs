@@ -58,8 +58,8 @@ impl Client {
         Ok(accounts.iter().map(|account| account.currency).collect())
     }
 
-    /// The deal's latest state. If its deadline is long past and it has no record, the parties' movements are searched.
-    /// Fails with [`Error::UnknownHold`] if no line of it is found within the timeout.
+    /// The deal's latest state. If it has no record, and its deadline is from before version 5, the parties' movements are
+    /// searched. Fails with [`Error::UnknownHold`] if no line of it is found within the timeout.
     pub async fn deal(&self, deal: &Deal) -> Result<DealStatus, Error> {
         require_form(deal)?;
         let (mut status, is_proved) = self.deal_record(deal).await?;
@@ -74,6 +74,13 @@ impl Client {
             if !self.hasty().deal_receipt(deal, word).await.is_ok_and(|end| end.is_some_and(is_its_end)) {
                 (status, _) = self.unbound().deal_record(deal).await.map_err(unproved)?;
             }
+        }
+        let recorded_since = self.epochs().handoffs().time_before(&self.network().genesis, FormatVersion::V5);
+        if status.is_none() && recorded_since.is_some_and(|since| deal.until >= since) {
+            if self.only.is_some() {
+                (status, _) = self.unbound().deal_record(deal).await.map_err(unproved)?;
+            }
+            return Ok(status.unwrap_or(DealStatus { state: DealState::Expired, joined: Vec::new(), ended: None }));
         }
         if status.is_none() {
             let (everyone, generation) = (self.unbound(), self.generation());
@@ -223,7 +230,7 @@ impl Client {
         deal: &Deal,
         line: Line,
     ) -> Result<Answered, Error> {
-        // The name only makes the ledger keep the deal's end for good. A refusal uses it up, so each attempt has its own.
+        // The name only makes version 4 keep the deal's end for good. A refusal uses it up, so each attempt has its own.
         let job =
             Job::new(format!("deal {:.32} {:016x}", deal.id().to_string(), rand::random::<u64>()), [line]);
         let payment = match self.pay_in(generation, &Default::default(), keys, &job).await {

@@ -122,7 +122,8 @@ pub(crate) async fn ask(
 impl Client {
     /// Has `send` sign and send a join or an accept, until it is no longer `expired` for the sake of an earlier try.
     ///
-    /// A refused try ends all that have older ids, and a faster clock may have dated it a little after its own block.
+    /// A refused try ends all that have older ids, and a faster clock may have dated it a little after its own block. Another
+    /// machine may keep making such tries, so this goes on until the timeout.
     pub(crate) async fn past_refused_tries<F: Future<Output = Result<Answered, Error>>>(
         &self,
         send: impl Fn() -> F,
@@ -131,9 +132,13 @@ impl Client {
         loop {
             match send().await {
                 Err(error) if error.is_refusal(Cause::Expired) && !is_last => sleep(TRY_PAUSE).await,
+                Err(error) if error.is_refusal(Cause::Expired) => {
+                    let detail = format!("each try was outdated when it came, and the hold or deal may still be open: {error}");
+                    return Err(Error::Unknown { last: None, detail });
+                }
                 sent => return sent,
             }
-            is_last = began.elapsed() > limits::ID_EARLY_MAX;
+            is_last = began.elapsed() > self.timeout.max(limits::ID_EARLY_MAX);
             // On a machine whose clock is slow, only a new block makes ids later.
             if let Ok(newest) = self.hasty().latest_header().await {
                 Box::pin(self.hasty().close_period(newest.time.next())).await.ok();

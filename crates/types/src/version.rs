@@ -6,7 +6,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::link::{WIRE_VERSION, WireVersions};
-use crate::{Genesis, Handoffs, Height};
+use crate::{Genesis, Handoff, Handoffs, Height, Timestamp};
 
 /// No validator of a version-1 epoch knows these.
 const PROTOCOLS_SINCE_2: [&str; 1] = ["panel"];

@@ -102,6 +102,15 @@ impl History {
     /// The same for an entry that `account` has not signed first: the release of its hold, or a submission in which it has a
     /// later line or whose accept it pays. It also gives that entry's scope. No fingerprint stands for these.
     pub fn find_shared(&self, account: Scope, id: SubmissionId) -> Result<(Search, Scope), ReadError> {
+        self.find_part(account, id, |entry| entry.gives_part_to(account))
+    }
+
+    /// As [`Self::find_shared`], but only if `account` has signed for a line.
+    pub fn find_signed(&self, account: Scope, id: SubmissionId) -> Result<(Search, Scope), ReadError> {
+        self.find_part(account, id, |entry| entry.submission.content.action.actors().iter().any(|its| its.0 == account))
+    }
+
+    fn find_part(&self, account: Scope, id: SubmissionId, fits: impl Fn(&Entry) -> bool) -> Result<(Search, Scope), ReadError> {
         let mut scope = account;
         let find = |step: &Step| {
             if !step.included().any(|glance| glance.id == id) {
@@ -110,7 +119,7 @@ impl History {
             step.blocks().into_iter().find_map(|Block { header, entries }| {
                 let found = entries
                     .iter()
-                    .find(|its| its.submission.content.id == id && its.gives_part_to(account))?;
+                    .find(|its| its.submission.content.id == id && fits(its))?;
                 scope = found.submission.content.scope();
                 Some(header.height)
             })

@@ -35,11 +35,14 @@ impl State {
                 .for_each(|line| outcomes.push(self.settle(line, self.pay(line.transfer))));
         };
         let (occasion, start) = (Occasion { stamp, is_named: content.name.is_some() }, outcomes.len());
+        let new_deals = self.new_deals(lines, records, occasion);
         for group in lines.split_inclusive(|line| !line.detail.linked) {
             self.execute_group(group, &records[outcomes.len() - start..], occasion, outcomes);
         }
         if occasion.is_named {
             self.charge_named_holds(lines, &outcomes[start..], stamp.time);
+        } else if !new_deals.is_empty() {
+            self.charge_new_deals(new_deals, lines, &outcomes[start..], stamp.time);
         }
     }
 

@@ -55,3 +55,29 @@ fn a_refused_join_ends_an_earlier_try() {
     });
     assert_eq!(banks.money(2), (0, 0), "the deal has settled after its join was refused");
 }
+
+/// Another machine of the payee, whose clock is 4 s fast, keeps being refused. Each refusal ends all tries with earlier ids.
+#[test]
+fn an_accept_outlasts_the_refused_tries_of_a_fast_machine() {
+    let banks = Banks::start();
+    let hold = place(&banks);
+    banks.run("account freeze 1 --member 1").done();
+    let outcome = banks.0.folder.with_client(async |client, keys| {
+        let action = Action::Lines(vec![HoldAnswer::Accept(None).line(hold, placing("ORDER-1"))]);
+        let fast_try = async || {
+            let id = SubmissionId::new(now() + Duration::from_secs(4), &rand::random());
+            let signed = client.sign_with_id(id, client.terms(), &*keys, None, action.clone()).await.unwrap();
+            assert_eq!(client.submit(&signed, None).await.unwrap().outcomes(), [Outcome::Frozen]);
+        };
+        client.connect().await.unwrap();
+        fast_try().await;
+        let keep_trying = async {
+            for _ in 0..10 {
+                tokio::time::sleep(Duration::from_millis(350)).await;
+                fast_try().await;
+            }
+        };
+        tokio::join!(client.answer_hold(&*keys, hold, None, HoldAnswer::Accept(None)), keep_trying).0
+    });
+    assert_eq!(outcome.unwrap().outcome, Outcome::Frozen);
+}

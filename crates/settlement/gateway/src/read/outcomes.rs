@@ -29,10 +29,12 @@ const SEARCHES_MAX: usize = 2;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Trace {
     Included(Height),
-    /// That block holds it with a line of the account that was asked about, but the id belongs to this other one.
+    /// That block holds it with a line that the account has signed, but the id belongs to this other one.
     Shared(Height, AccountId),
     /// No block holds it so far.
     Pending,
+    /// As `Pending`. But that block holds another account's answer to a hold of this one, and that may have copied the id.
+    Copied(Height, AccountId),
     /// Only a search can tell, mostly because its window has passed and the ledger may have forgotten it.
     Old,
 }
@@ -58,7 +60,7 @@ pub async fn outcomes(
         None => context.require_standing(caller, checker).await?,
     }
     let unfound = |trace: &Trace| Finding {
-        pending: *trace == Trace::Pending && fresh.is_some(),
+        pending: matches!(trace, Trace::Pending | Trace::Copied(..)) && fresh.is_some(),
         ..Finding::default()
     };
     let mut reply = OutcomesReply { findings: traces.iter().map(unfound).collect(), finalities: Vec::new() };
@@ -144,12 +146,17 @@ pub async fn trace_fully(
                     *trace = Trace::Old;
                     continue;
                 }
+                let signed = || history.find_signed(scope, id).map_err(stored::refusal);
+                let is_whole = || history.holds_window_of(id).map_err(stored::refusal);
                 *trace = match history.find_shared(scope, id).map_err(stored::refusal)? {
-                    (Search::Found(height), first @ Scope::Account(owner)) if first != scope => {
-                        Trace::Shared(height, owner)
-                    }
-                    (Search::Found(height), _) => Trace::Included(height),
-                    _ if history.holds_window_of(id).map_err(stored::refusal)? => Trace::Pending,
+                    (Search::Found(height), first) if first == scope => Trace::Included(height),
+                    (Search::Found(height), Scope::Account(other)) => match signed()? {
+                        (Search::Found(height), first) if first == scope => Trace::Included(height),
+                        (Search::Found(height), Scope::Account(owner)) => Trace::Shared(height, owner),
+                        _ if is_whole()? => Trace::Copied(height, other),
+                        _ => Trace::Old,
+                    },
+                    _ if is_whole()? => Trace::Pending,
                     _ => Trace::Old,
                 };
             }

@@ -32,12 +32,11 @@ pub async fn receipt(
     let turn = context.turn(caller, Quota::Receipts, RECEIPT_TURNS).await?;
     let locate = |needed| locate(&turn, scope, lookup.clone(), needed);
     let height = match locate(Height(0)).await? {
-        Some(height) => height,
-        None => {
+        Ok(height) => height,
+        Err(_) => {
             // A block that comes after the search may hold it, so the refusal names no later one.
             let fresh = context.fresh_height().await?;
-            let missing = || Refusal::new(Cause::NotFound, fresh.0, "no block holds it so far");
-            locate(fresh).await?.ok_or_else(missing)?
+            locate(fresh).await?.map_err(|detail| Refusal::new(Cause::NotFound, fresh.0, detail))?
         }
     };
     context.catch_up(height).await?;
@@ -53,18 +52,23 @@ pub async fn receipt(
     proof.receipt(&context.view, caller, known).await.ok_or_else(no_room)
 }
 
-/// The block that holds it, in a chain that reaches `needed`.
+/// The block that holds it in a chain that reaches `needed`, or what to say of its absence.
 async fn locate(
     turn: &Turn<'_>,
     scope: Scope,
     lookup: Lookup,
     needed: Height,
-) -> Result<Option<Height>, Refusal> {
+) -> Result<Result<Height, String>, Refusal> {
+    const MISSING: &str = "no block holds it so far";
     if let Lookup::Id(id) = lookup {
         match trace_fully(turn, [(scope, id)].into(), needed).await?[0] {
-            Trace::Included(height) => return Ok(Some(height)),
+            Trace::Included(height) => return Ok(Ok(height)),
             Trace::Shared(height, owner) => return Err(ask_by(turn.context, owner, height)),
-            Trace::Pending => return Ok(None),
+            Trace::Pending => return Ok(Err(MISSING.into())),
+            Trace::Copied(height, other) => {
+                let hint = switchyard_api::ask_by(other, height);
+                return Ok(Err(format!("{MISSING} as this account's own, and it can still settle. However, {hint}")));
+            }
             Trace::Old => {}
         }
     }
@@ -73,7 +77,7 @@ async fn locate(
         Lookup::Name { label, part } => locate_name(context, (scope, label), *part, 0, needed),
         Lookup::Line { label, line } => locate_name(context, (scope, label), 0, *line, needed),
     };
-    turn.read(Source::Disk, search).await
+    Ok(turn.read(Source::Disk, search).await?.ok_or_else(|| MISSING.into()))
 }
 
 /// The block that holds a `line` of a job, or a `part` of an earlier version's, in a chain that reaches `needed`.

@@ -152,10 +152,9 @@ async fn with_copied_id() -> (Validator, Submission) {
     (validator, own)
 }
 
-/// A known issue. The others may have settled that payment, so the answer should be `behind`.
+/// The others may have settled that payment.
 #[tokio::test]
-#[should_panic(expected = "ask by account 2")]
-async fn known_bug_a_cut_off_validator_disowns_a_payers_id_that_an_accept_has_copied() {
+async fn a_cut_off_validator_does_not_disown_a_payers_id_that_an_accept_has_copied() {
     let (mut validator, own) = with_copied_id().await;
     let mut api = validator.api();
     let request = ReceiptRequest {
@@ -174,10 +173,8 @@ async fn known_bug_a_cut_off_validator_disowns_a_payers_id_that_an_accept_has_co
     assert_eq!(cause(answer), Cause::Behind, "{said}");
 }
 
-/// A known issue. That payment can still settle. A client then asks for its receipt, and gets `malformed`.
 #[tokio::test]
-#[should_panic(expected = "it is not called pending")]
-async fn known_bug_a_payment_whose_id_an_accept_has_copied_is_not_called_pending() {
+async fn a_payment_whose_id_an_accept_has_copied_is_called_pending() {
     let (mut validator, own) = with_copied_id().await;
     let reply = validator.run(validator.api().get_outcomes(about(&[&own]))).await.unwrap().into_inner();
     assert!(reply.findings[0].pending, "it is not called pending");

@@ -1,5 +1,7 @@
 //! Joining and cancelling a deal. The deal has one record, and so has each party that waits for the others.
 
+use std::collections::BTreeSet;
+
 use switchyard_types::limits::{CURRENCIES_MAX, END_REMEMBERED};
 use switchyard_types::*;
 
@@ -41,6 +43,31 @@ impl State {
         (account, self.accounts.holder(account).expect("the party's key has been checked").member)
     }
 
+    /// From version 5 on, every deal's end is kept for good. So its first line takes a name even if it has none.
+    fn may_begin_deal(&self, party: AccountId, Occasion { stamp, is_named }: Occasion) -> bool {
+        is_named || !self.follows(FormatVersion::V5) || self.has_name_or_spare(party, stamp.time)
+    }
+
+    /// The places of the `lines` on deals that have no record yet, with those deals' ids, if such a line takes a name.
+    pub fn new_deals(&self, lines: &[Line], records: &[Option<Digest>], occasion: Occasion) -> Vec<(usize, DealId)> {
+        if occasion.is_named || !self.follows(FormatVersion::V5) {
+            return Vec::new();
+        }
+        let is_on_deal = |line: &Line| matches!(line.detail.operation, Operation::Join(_) | Operation::Cancel(_));
+        let places = (0..lines.len()).filter(|place| is_on_deal(&lines[*place]));
+        places.filter_map(|place| Some((place, records[place].filter(|id| self.holds.find(id).is_none())?))).collect()
+    }
+
+    /// For the [`Self::new_deals`], once their `lines` have had these `outcomes`.
+    pub fn charge_new_deals(&mut self, new: Vec<(usize, DealId)>, lines: &[Line], outcomes: &[Outcome], now: Timestamp) {
+        let mut begun = BTreeSet::new();
+        for (place, id) in new {
+            if outcomes[place].is_success() && begun.insert(id) {
+                self.charge_name_or_spare(lines[place].transfer.from, now);
+            }
+        }
+    }
+
     pub fn join_deal(
         &mut self,
         id: &DealId,
@@ -66,6 +93,7 @@ impl State {
         let share = (&share_id(*id, account), deal.until, HoldKind::Share { account, amount });
         let needed = 1 + u32::from(found.is_none());
         let share = self.new_record(share, self.with_member(account), needed, occasion)?;
+        require(found.is_some() || self.may_begin_deal(account, occasion), Outcome::TooManyHolds)?;
         let found =
             found.unwrap_or_else(|| self.holds.insert(HoldRecord { id: *id, kind: unjoined(deal), ..share }));
         self.holds.insert(share);
@@ -79,7 +107,9 @@ impl State {
             Some(found) => found,
             None => {
                 let record = (id, deal.until, unjoined(deal));
-                self.holds.insert(self.new_record(record, self.with_member(party), 1, occasion)?)
+                let record = self.new_record(record, self.with_member(party), 1, occasion)?;
+                require(self.may_begin_deal(party, occasion), Outcome::TooManyHolds)?;
+                self.holds.insert(record)
             }
         };
         for share in self.shares_of(id, deal) {

@@ -105,8 +105,9 @@ impl State {
 
     pub fn forget_holds(&mut self, now: Timestamp) {
         let horizon = Timestamp(now.0.saturating_sub(END_REMEMBERED.as_micros() as u64));
+        let keeps_deals = self.follows(FormatVersion::V5);
         self.holds.take_ended(horizon, FORGOTTEN_PER_BLOCK_MAX, |record| {
-            if record.is_named {
+            if record.is_named || keeps_deals && matches!(record.kind, HoldKind::Deal { .. }) {
                 self.book.record_end(&record.id, record);
             }
         });

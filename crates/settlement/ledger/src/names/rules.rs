@@ -61,6 +61,21 @@ impl State {
         }
     }
 
+    pub fn has_name_or_spare(&self, account: AccountId, now: Timestamp) -> bool {
+        let (day, limits) = (day_of(now), &self.charter.capacity.names);
+        self.quota.has_room(account, self.member_of(account), day, limits) || self.quota.has_spare(account, day, limits)
+    }
+
+    /// A frozen account's name is wasted, so that its member can still stop it.
+    pub fn charge_name_or_spare(&mut self, account: AccountId, now: Timestamp) {
+        let (member, day, limits) = (self.member_of(account), day_of(now), self.charter.capacity.names);
+        let is_wasted = self.accounts.holder(account).is_some_and(|holder| self.is_frozen(holder));
+        match self.quota.has_room(account, member, day, &limits) {
+            true => self.quota.charge((account, member), day, is_wasted, &limits),
+            false => self.quota.charge_spare(account, day, &limits),
+        }
+    }
+
     fn counts_as_claim(&self, content: &Content) -> bool {
         self.follows(FormatVersion::V4) && content.is_claim()
     }
@@ -86,17 +101,9 @@ impl State {
             results_by_actor(action, index, outcomes).into_iter().zip(offsets)
         {
             match (actor, action) {
-                (Scope::Account(account), _)
-                    if is_claim && !self.quota.has_room(account, self.member_of(account), day, &limits) =>
-                {
-                    self.quota.charge_spare(account, day, &limits);
-                }
+                (Scope::Account(account), _) if is_claim => self.charge_name_or_spare(account, time),
                 (Scope::Account(account), _) => {
-                    // A frozen account's claims are wasted, so that its member can still stop it.
-                    let is_wasted = match is_claim {
-                        true => self.accounts.holder(account).is_some_and(|holder| self.is_frozen(holder)),
-                        false => results.outcomes().all(is_idle),
-                    };
+                    let is_wasted = results.outcomes().all(is_idle);
                     self.quota.charge((account, self.member_of(account)), day, is_wasted, &limits);
                 }
                 (Scope::Member(member), Action::Member { order, .. }) => {

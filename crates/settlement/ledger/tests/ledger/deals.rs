@@ -117,11 +117,23 @@ fn a_deal_that_lists_an_account_twice_is_malformed() {
     }
 }
 
-/// A known issue. A party that is out of names sends its line without one, and only a name keeps a deal's end for good.
 #[test]
-#[should_panic(expected = "the deal's end is forgotten")]
+fn the_first_line_of_a_deal_takes_a_name_or_a_spare_one_even_if_it_has_none() {
+    let mut chain = Chain::new(4);
+    let names = NameLimits { own: 1, account_max: 1, spare: 1, ..NameLimits::default() };
+    chain.ledger = chain.ledger.with_capacity(Capacity { names, ..Capacity::default() });
+    let deals = [0, 1, 2].map(|nonce| deal(&chain, nonce, [(0, -1), (1, 1)]));
+    let undone = chain.lines(&[linked(join(&deals[0], 0)), transfer(0, 1, 0).into()]);
+    assert_eq!(chain.outcome(&undone), LinkedFailed);
+    assert_eq!(deals.each_ref().map(|deal| chain.run(join(deal, 0))), [Held, Held, TooManyHolds]);
+    assert_eq!(chain.run(cancel(&deals[2], 0)), TooManyHolds);
+    let later = [cancel(&deals[0], 0), join(&deals[2], 1), join(&deals[2], 0)];
+    assert_eq!(later.map(|line| chain.run(line)), [Released, Held, Settled]);
+}
+
+#[test]
 fn the_end_of_a_deal_whose_lines_had_no_names_is_kept() {
-    let mut chain = Chain::of(Genesis { version: 4, ..genesis_with_currencies(8) });
+    let mut chain = Chain::of(genesis_with_currencies(8));
     let deal = deal(&chain, 0, [(2, -100), (3, 100)]);
     assert_eq!([join(&deal, 2), cancel(&deal, 2)].map(|line| chain.run(line)), [Held, Released]);
     assert!(chain.record(&deal.id()).is_some());

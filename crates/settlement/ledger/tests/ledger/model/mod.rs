@@ -556,7 +556,7 @@ impl Model {
         self.header.entries += 1;
         self.header.transfers += content.weight() as u32;
         match &content.action {
-            Action::Transfers(_) | Action::Lines(_) => self.bank.execute(content),
+            Action::Transfers(_) | Action::Lines(_) => self.run_lines(content),
             Action::Account { account, order } => {
                 vec![self.bank.obey(*account, *order).unwrap_or_else(|cause| cause)]
             }
@@ -568,6 +568,22 @@ impl Model {
                 vec![Outcome::Settled]
             }
         }
+    }
+
+    /// The workload never uses up an account's spare names.
+    fn run_lines(&mut self, content: &Content) -> Vec<Outcome> {
+        let mut known = Vec::from_iter(self.bank.records.keys().copied());
+        let outcomes = self.bank.execute(content);
+        let is_charged = content.name.is_none() && self.epoch.version >= FormatVersion::V5;
+        for (line, _) in content.lines().zip(&outcomes).filter(|(_, its)| is_charged && its.is_success()) {
+            let (Operation::Join(deal) | Operation::Cancel(deal)) = &line.detail.operation else { continue };
+            let (party, Account { member, frozen, .. }) = (Scope::Account(line.actor()), *self.bank.account(line.actor()));
+            if !known.contains(&deal.id()) && self.has_names(party, member) {
+                self.spent.push((self.header.time.0 / DAY, party, member, frozen));
+            }
+            known.push(deal.id());
+        }
+        outcomes
     }
 
     fn is_resting(&self, member: ValidatorId, from: &'static str) -> bool {
