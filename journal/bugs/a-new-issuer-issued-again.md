@@ -42,7 +42,7 @@ If one of those reads fails, it asks about all accounts as before. `an_issuer_th
 - They must ask about every account that can have been an issuer. Stopping at the timeout would make issuing impossible. See `an_issuer_that_is_named_before_version_4_in_a_pruned_block_issues_within_its_timeout`.
 
 **Gaps in the rule for founding issuers.** A model that tried it found two reruns that the ledger still takes, from 0.7.0 or without our libraries. If the first run took a `--retry`, its success stands under another label, which the rule does not look up.
-If one submission issues in two currencies and both issuers are new, the rule puts back only one former issuer, so the hash never fits. `scripts/known-issues/open/founders_retried_issue_is_made_again.py` shows the first, and with `CASE=both` the second.
+If one submission issues in two currencies and both issuers are new, the rule puts back only one former issuer, so the hash never fits. [Version 5](../decisions/the-ledger-knows-the-former-issuers.md) ends both.
 We did not mend them, since a further change to version 4's rules could not have been tried by somebody else before they were frozen.
 
 **`conflict` in place of `used` (open).** The same model ran a job again under a new issuer, where the job had both an issue and another account's transfer. Python's `pay` raised `conflict`, although the manual promises `used`. It saw this on a network that 0.7.0 had founded.

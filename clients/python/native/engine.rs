@@ -218,8 +218,9 @@ impl Engine {
     }
 
     /// Tries the refused lines of a final payment once more, and gives each line's newest result. If a release before 0.7.0
-    /// ran the payment, it raises `ValueError` until `checked_unpaid` states that no other name has paid those lines.
-    #[pyo3(signature = (key, lines, name, *, terms=None, checked_unpaid=false))]
+    /// ran the payment, it raises `ValueError` until `checked_unpaid` states that no other name has paid those lines. If the
+    /// first try is from before version 4 and is pruned, `checked_groups` must state that no line of a linked group is left out.
+    #[pyo3(signature = (key, lines, name, *, terms=None, checked_unpaid=false, checked_groups=false))]
     fn retry(
         &self,
         key: &PyKey,
@@ -227,15 +228,19 @@ impl Engine {
         name: &Object,
         terms: Option<&Object>,
         checked_unpaid: bool,
+        checked_groups: bool,
     ) -> PyResult<Call> {
-        let (key, job) = (key.key.clone(), job(lines, name, terms)?.checked_unpaid(checked_unpaid));
+        let (key, job) = (
+            key.key.clone(),
+            job(lines, name, terms)?.checked_unpaid(checked_unpaid).checked_groups(checked_groups),
+        );
         self.call(|session| async move {
             Ok(paying::payment(&session, &job, session.client.retry(&key, &job).await?))
         })
     }
 
     /// As `retry`, for a job of `pay_list`.
-    #[pyo3(signature = (keys, lines, name, *, terms=None, checked_unpaid=false))]
+    #[pyo3(signature = (keys, lines, name, *, terms=None, checked_unpaid=false, checked_groups=false))]
     fn retry_list(
         &self,
         keys: &Object,
@@ -243,8 +248,12 @@ impl Engine {
         name: &Object,
         terms: Option<&Object>,
         checked_unpaid: bool,
+        checked_groups: bool,
     ) -> PyResult<Call> {
-        let (keys, job) = (paying::keys(keys)?, job(lines, name, terms)?.checked_unpaid(checked_unpaid));
+        let (keys, job) = (
+            paying::keys(keys)?,
+            job(lines, name, terms)?.checked_unpaid(checked_unpaid).checked_groups(checked_groups),
+        );
         self.call(|session| async move {
             let keys = paying::signer(&session.client, keys, &job).await?;
             Ok(paying::list_payment(&session, &job, session.client.retry_list(keys, &job).await?))

@@ -80,7 +80,11 @@ impl Client {
             if self.only.is_some() {
                 (status, _) = self.unbound().deal_record(deal).await.map_err(unproved)?;
             }
-            return Ok(status.unwrap_or(DealStatus { state: DealState::Expired, joined: Vec::new(), ended: None }));
+            return Ok(status.unwrap_or(DealStatus {
+                state: DealState::Expired,
+                joined: Vec::new(),
+                ended: None,
+            }));
         }
         if status.is_none() {
             let (everyone, generation) = (self.unbound(), self.generation());
@@ -340,12 +344,14 @@ mod tests {
             let room = HoldRoom { member, is_long: false, is_pooled: true, key: None };
             Some(HoldRecord { id, until, placed: Height(1), ended: None, room, is_named: true, kind })
         };
-        let state =
-            |time, proved: [_; 3]| match judge(&deal, &Records { time, proved: proved.into(), end: None, labels: None }) {
-                Ok(Backing::Proof(status)) => ("proof", status.map(|status| status.state)),
-                Ok(Backing::Word(status)) => ("word", status.map(|status| status.state)),
-                Err(_) => ("lie", None),
-            };
+        let state = |time, proved: [_; 3]| match judge(
+            &deal,
+            &Records { time, proved: proved.into(), end: None, labels: None },
+        ) {
+            Ok(Backing::Proof(status)) => ("proof", status.map(|status| status.state)),
+            Ok(Backing::Word(status)) => ("word", status.map(|status| status.state)),
+            Err(_) => ("lie", None),
+        };
         let open = record(HoldKind::Deal { parties: 2, joined: 1, state: DealState::Open });
         let share = record(HoldKind::Share { account: AccountId(1), amount: 5 });
         assert_eq!(state(deal.until, [open, share, None]), ("proof", Some(DealState::Open)));

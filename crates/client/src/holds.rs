@@ -87,7 +87,11 @@ impl Client {
     }
 
     /// If it `wants_labels`, also those that the state keeps for an open hold.
-    async fn labelled_hold(&self, id: HoldId, wants_labels: bool) -> Result<(Hold, Option<HoldLabels>), Error> {
+    async fn labelled_hold(
+        &self,
+        id: HoldId,
+        wants_labels: bool,
+    ) -> Result<(Hold, Option<HoldLabels>), Error> {
         let (mut hold, is_proved, mut labels) = self.hold_record(id, wants_labels).await?;
         if let Some(word) = hold.filter(|_| self.only.is_some() && !is_proved)
             && !self
@@ -102,7 +106,11 @@ impl Client {
     }
 
     /// Also says whether the answer has a proof.
-    async fn hold_record(&self, id: HoldId, wants_labels: bool) -> Result<(Option<Hold>, bool, Option<HoldLabels>), Error> {
+    async fn hold_record(
+        &self,
+        id: HoldId,
+        wants_labels: bool,
+    ) -> Result<(Option<Hold>, bool, Option<HoldLabels>), Error> {
         let ask = |client, link: std::sync::Arc<_>, floor| async move {
             let ids = &[id, labels_id(id)][..=usize::from(wants_labels)];
             let found = records::ask(&client, &link, ids, floor).await?;
@@ -155,14 +163,19 @@ impl Client {
         let placed = match placed {
             Some(placed) => placed,
             None => {
-                let (hold @ Hold { payer: from, payee: to, amount, .. }, labels) = self.labelled_hold(id, true).await?;
+                let (hold @ Hold { payer: from, payee: to, amount, .. }, labels) =
+                    self.labelled_hold(id, true).await?;
                 if let Some(ended) = self.answered_before(&hold, answer).await {
                     return self.require_payee(keys, to, &ended).await.map(|()| ended);
                 }
-                let line = |labels: HoldLabels| labels.line(Operation::Hold { until: hold.until }, [from, to], amount);
+                let line = |labels: HoldLabels| {
+                    labels.line(Operation::Hold { until: hold.until }, [from, to], amount)
+                };
                 match labels {
                     Some(labels) => line(labels),
-                    None => Box::pin(self.placing_line(&hold)).await?.unwrap_or_else(|| line(HoldLabels::BLANK)),
+                    None => {
+                        Box::pin(self.placing_line(&hold)).await?.unwrap_or_else(|| line(HoldLabels::BLANK))
+                    }
                 }
             }
         };

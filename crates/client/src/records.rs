@@ -106,7 +106,8 @@ pub(crate) async fn ask(
     let decoded = |proof: &bytes::Bytes| (!proof.is_empty()).then(|| decode::<HoldProof>(proof)).transpose();
     let mut proofs = proofs.iter().map(decoded).collect::<Result<Vec<_>, Setback>>()?;
     let of_labels = (ids.get(1) == Some(&labels_id(ids[0]))).then(|| proofs[1].take());
-    let check = |(id, proof): (_, &Option<HoldProof>)| proof.as_ref().map(|its| its.check(id, &header)).transpose();
+    let check =
+        |(id, proof): (_, &Option<HoldProof>)| proof.as_ref().map(|its| its.check(id, &header)).transpose();
     let proved = ids.iter().zip(&proofs).map(check).collect::<Result<Vec<_>, _>>()?;
     let open = proofs[0].as_ref().filter(|_| proved[0].is_some_and(|record| record.ended.is_none()));
     let labels = match open.map(HoldProof::label_tail).zip(of_labels) {
@@ -133,7 +134,9 @@ impl Client {
             match send().await {
                 Err(error) if error.is_refusal(Cause::Expired) && !is_last => sleep(TRY_PAUSE).await,
                 Err(error) if error.is_refusal(Cause::Expired) => {
-                    let detail = format!("each try was outdated when it came, and the hold or deal may still be open: {error}");
+                    let detail = format!(
+                        "each try was outdated when it came, and the hold or deal may still be open: {error}"
+                    );
                     return Err(Error::Unknown { last: None, detail });
                 }
                 sent => return sent,

@@ -264,7 +264,8 @@ const HAS_LABELS: u32 = 1 << 31;
 impl BorshSerialize for Release {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         let labels = Some(&self.labels).filter(|labels| **labels != HoldLabels::BLANK);
-        (self.payer.0 | labels.map_or(0, |_| HAS_LABELS), self.payee, self.amount, self.hold).serialize(writer)?;
+        (self.payer.0 | labels.map_or(0, |_| HAS_LABELS), self.payee, self.amount, self.hold)
+            .serialize(writer)?;
         optional::write_if(&labels, writer)
     }
 }
@@ -273,7 +274,9 @@ impl BorshDeserialize for Release {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (payer, payee, amount, hold): (u32, _, _, _) = BorshDeserialize::deserialize_reader(reader)?;
         let labels = match optional::read_if(payer & HAS_LABELS != 0, reader)? {
-            Some(HoldLabels::BLANK) => return Err(std::io::Error::other("a release announces labels, and has none")),
+            Some(HoldLabels::BLANK) => {
+                return Err(std::io::Error::other("a release announces labels, and has none"));
+            }
             labels => labels.unwrap_or(HoldLabels::BLANK),
         };
         Ok(Self { payer: AccountId(payer & !HAS_LABELS), payee, amount, hold, labels })
@@ -329,7 +332,10 @@ mod tests {
         let (payer, generation) = (AccountId(0), Generation(Digest::ZERO));
         let [first, second] = [0, 1].map(|line| {
             let hold = hold_id(generation.mark(), payer, SubmissionId::new(Timestamp(0), &[0; 10]), line);
-            Release { payer, payee: payer, amount: 1, hold, labels: HoldLabels::BLANK }.submission(Timestamp(0), generation).content.id
+            Release { payer, payee: payer, amount: 1, hold, labels: HoldLabels::BLANK }
+                .submission(Timestamp(0), generation)
+                .content
+                .id
         });
         assert_ne!(first, second);
     }

@@ -84,7 +84,8 @@ impl BorshDeserialize for HoldLabels {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let labels = Self(BorshDeserialize::deserialize_reader(reader)?);
         let line = labels.line(Operation::Pay, [AccountId(0); 2], 0);
-        let is_sound = line.transfer.reference.len() <= REFERENCE_BYTES_MAX && Self::of(line.as_ref()) == labels;
+        let is_sound =
+            line.transfer.reference.len() <= REFERENCE_BYTES_MAX && Self::of(line.as_ref()) == labels;
         is_sound.then_some(labels).ok_or_else(|| io::Error::other("no line has these labels"))
     }
 }
@@ -147,9 +148,11 @@ mod tests {
     #[test]
     fn labels_come_back_from_their_cell_which_is_neither_a_record_nor_free() {
         for seed in 0..2_000 {
-            let bytes = noise(seed).into_iter().map(|byte| byte % [1, 2, 128][seed as usize % 3]).collect::<Vec<_>>();
+            let bytes =
+                noise(seed).into_iter().map(|byte| byte % [1, 2, 128][seed as usize % 3]).collect::<Vec<_>>();
             let reference = String::from_utf8(bytes[..seed as usize % 36].into()).unwrap();
-            let mut line = Line::from(Transfer { from: AccountId(1), to: AccountId(2), amount: 3, reference });
+            let mut line =
+                Line::from(Transfer { from: AccountId(1), to: AccountId(2), amount: 3, reference });
             line.detail.tag = bytes[40..56].try_into().ok().filter(|_| seed & 4 != 0);
             line.detail.digest = bytes[60..92].try_into().ok().filter(|_| seed & 8 != 0).map(Digest);
             line.detail.is_return = seed & 16 != 0;

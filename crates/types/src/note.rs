@@ -18,6 +18,7 @@ pub enum Note<'a> {
     /// the slots in turn.
     Issue { stem: &'a str, slot: u32 },
     /// A motion has named this issuer. The cut's scope is the one before it, or [`Note::SCOPE`] if there was none.
+    /// From version 5 on, a [list](is_listed) adds those from before version 4.
     Appointment { issuer: AccountId },
     /// From version 5 on: the account's key has been replaced in this generation. The cut's id is the start of the first.
     FirstKey { generation: GenerationMark, account: AccountId },

@@ -131,8 +131,11 @@ impl FormatVersion {
 impl Handoffs {
     /// The time of the last block before `version` or a later one, if the chain has reached that.
     pub fn time_before(&self, genesis: &Genesis, version: FormatVersion) -> Option<Timestamp> {
-        let leads_there = |last: &&Handoff| last.header.next_epoch.as_ref().is_some_and(|next| next.version >= version);
-        (genesis.format_version() >= version).then_some(Timestamp(0)).or_else(|| Some(self.iter().find(leads_there)?.header.time))
+        let leads_there =
+            |last: &&Handoff| last.header.next_epoch.as_ref().is_some_and(|next| next.version >= version);
+        (genesis.format_version() >= version)
+            .then_some(Timestamp(0))
+            .or_else(|| Some(self.iter().find(leads_there)?.header.time))
     }
 
     /// The version of the block at `height`, whose era they must reach. Each version begins an era.

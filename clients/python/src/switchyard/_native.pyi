@@ -141,6 +141,7 @@ class Engine:
         *,
         terms: Terms | None = None,
         checked_unpaid: bool = False,
+        checked_groups: bool = False,
     ) -> Call[Payment]: ...
     def retry_list(
         self,
@@ -150,6 +151,7 @@ class Engine:
         *,
         terms: Terms | None = None,
         checked_unpaid: bool = False,
+        checked_groups: bool = False,
     ) -> Call[Payment]: ...
     def payment(self, lines: Lines, name: str) -> Call[Payment | None]: ...
     def pay_unnamed(

@@ -159,7 +159,12 @@ impl Adapter {
 
 impl Index {
     /// See [`has_true_labels`] for `checked_since`.
-    pub(super) fn tagged(&self, caller: &Caller, tag: Tag, checked_since: switchyard_types::Timestamp) -> Result<Vec<Booked>> {
+    pub(super) fn tagged(
+        &self,
+        caller: &Caller,
+        tag: Tag,
+        checked_since: switchyard_types::Timestamp,
+    ) -> Result<Vec<Booked>> {
         let mut lines = Vec::new();
         let mut add = |booked: Booked| {
             if booked.line.as_ref().accounts().any(|account| caller.lists(account)) {
@@ -169,7 +174,8 @@ impl Index {
                         lines.extend([payment.first].into_iter().chain(payment.end));
                     }
                     Some(hold) if self.of_hold(hold)?.iter().any(|its| its.placed_hold().is_some()) => {}
-                    Some(_) => lines.extend(has_true_labels(&booked.line, booked.time, checked_since).then_some(booked)),
+                    Some(_) => lines
+                        .extend(has_true_labels(&booked.line, booked.time, checked_since).then_some(booked)),
                 }
             }
             require!(

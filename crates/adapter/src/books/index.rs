@@ -173,7 +173,9 @@ impl Index {
                 let is_among = match among {
                     Among::Sent(key) => Tag::key_of(&booked.line.detail) == Some(key),
                     Among::Tagged(tag) => booked.line.detail.tag == Some(tag.0),
-                    Among::Ending(tag) => booked.line.detail.tag == Some(tag.0) && booked.hold_end().is_some(),
+                    Among::Ending(tag) => {
+                        booked.line.detail.tag == Some(tag.0) && booked.hold_end().is_some()
+                    }
                 };
                 if is_among && visit(booked)?.is_break() {
                     return Ok(false);

@@ -163,7 +163,8 @@ fn marks(rows: &[Row]) -> Option<[Option<i64>; 3]> {
         }
         _ => tag.filter(|_| tag != key).map(|tag| mark(&tag.0)),
     };
-    let marks = [key.map(|key| mark(&key.0)), tag, hold.filter(|_| outcome.is_success()).map(|hold| mark(&hold.0))];
+    let marks =
+        [key.map(|key| mark(&key.0)), tag, hold.filter(|_| outcome.is_success()).map(|hold| mark(&hold.0))];
     (is_own || outcome.is_success()).then_some(marks)
 }
 

@@ -99,8 +99,7 @@ impl Adapter {
         since: Timestamp,
         rows: &mut [Row],
     ) -> Result<Placings> {
-        let (mut placings, mut until) =
-            (tokio::task::block_in_place(|| self.placings(&*rows))?, since);
+        let (mut placings, mut until) = (tokio::task::block_in_place(|| self.placings(&*rows))?, since);
         rows.iter().for_each(|row| placings.note(row));
         for reach in REACHES {
             if !rows.iter().any(|row| placings.lacks(row)) {

@@ -66,7 +66,8 @@ impl Books {
     }
 
     fn release(&mut self, days_ago: u32, placed: Booked) {
-        let (operation, Line { transfer, detail }) = (Operation::Release { hold: placed.hold.unwrap() }, placed.line);
+        let (operation, Line { transfer, detail }) =
+            (Operation::Release { hold: placed.hold.unwrap() }, placed.line);
         let line = Line { transfer, detail: LineDetail { operation, ..detail } };
         self.add(days_ago, line, Outcome::Released);
     }
@@ -245,7 +246,8 @@ fn a_hold_that_a_second_loss_brings_back_is_no_longer_rejected() {
 
 #[test]
 fn a_tag_has_the_end_of_a_hold_whose_first_block_is_pruned() {
-    let tagged = |books: &Books, since| books.index.tagged(&Caller::of_all_accounts(), KEY, since).unwrap().len();
+    let tagged =
+        |books: &Books, since| books.index.tagged(&Caller::of_all_accounts(), KEY, since).unwrap().len();
     let (mut whole, mut released, mut accepted) = (Books::new(), Books::new(), Books::new());
     let placed = whole.hold(10, KEY);
     [&mut whole, &mut released].into_iter().for_each(|books| books.release(0, placed.clone()));

@@ -59,6 +59,15 @@ enum Step {
         #[command(flatten)]
         signer: SignerOptions,
     },
+    /// Tell the ledger who issued a currency before version 4, as its issuer. Run it once, if an issue asks for that
+    ListFormer {
+        code: String,
+        /// If the oldest blocks are pruned: the account of each issuer that a motion named under release 0.7.0. Too many are safe
+        #[arg(long, value_name = "ACCOUNT", value_parser = values::account, value_delimiter = ',')]
+        accounts: Option<Vec<AccountId>>,
+        #[command(flatten)]
+        signer: SignerOptions,
+    },
 }
 
 #[derive(clap::Args)]
@@ -121,6 +130,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         }
         Step::Now { terms, public_key } => now(&terms.net.connect()?, &terms, public_key).await,
         Step::Resume { code, signer } => resume(&signer.net.connect()?, &code, &signer).await,
+        Step::ListFormer { code, accounts, signer } => {
+            list_former(&signer.net.connect()?, &code, accounts, &signer).await
+        }
     }
 }
 
@@ -159,4 +171,33 @@ async fn resume(client: &Client, code: &str, signer: &SignerOptions) -> Result<R
             json!({"status": Outcome::Settled.name(), "repeat": true, "receipt_saved": false}),
         ),
     })
+}
+
+async fn list_former(
+    client: &Client,
+    code: &str,
+    stated: Option<Vec<AccountId>>,
+    signer: &SignerOptions,
+) -> Result<Report, Failure> {
+    let issuer = currencies::issuer_of(&currencies::look_up(client, Some(code)).await?)?;
+    let key = signer.key_of(client, issuer).await?;
+    require_owner(client, issuer, &key).await?;
+    let formers = client.list_former_issuers(&key, issuer, stated).await.map_err(|error| match error {
+        Error::Pruned { .. } | Error::MaybePruned { .. } => {
+            let message = format!(
+                "the blocks that name the former issuers are pruned, so nothing was sent. Give --accounts with every account that a \
+                 motion made the issuer of {code} under release 0.7.0, or with {issuer} if there was no other"
+            );
+            Failure::input("usage", message)
+        }
+        error => error.into(),
+    })?;
+    let listed = Vec::from_iter(formers.iter().map(AccountId::to_string)).join(", ");
+    let text = match listed.is_empty() {
+        true => format!("{code} has no former issuer from before version 4"),
+        false => {
+            format!("the names that these former issuers of {code} have used cannot issue again: {listed}")
+        }
+    };
+    Ok(Report::new(text, json!({"status": Outcome::Settled.name(), "former_issuers": formers})))
 }

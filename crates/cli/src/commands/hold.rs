@@ -145,7 +145,8 @@ async fn answer(Target { hold: id, signer }: Target, answer: HoldAnswer) -> Resu
     }
     let answered = client.answer_hold(&key, id, None, answer).await?;
     let ended = answered.line.as_ref().map(|line| line.receipt.height()).or(before.ended);
-    let known = answered.outcome.is_success().then(|| Hold { state: answer.end(before.amount), ended, ..before });
+    let known =
+        answered.outcome.is_success().then(|| Hold { state: answer.end(before.amount), ended, ..before });
     let after = match known.and(ended) {
         Some(_) => known,
         None => client.hold(id).await.ok().filter(|hold| known.is_none() || hold.ended.is_some()).or(known),

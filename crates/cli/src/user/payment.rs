@@ -65,6 +65,9 @@ pub struct PaymentOptions {
     /// For a retry of a payment from before release 0.7.0: a statement shows that no other name has paid it
     #[arg(long, requires = "retry")]
     checked_unpaid: bool,
+    /// For a retry of a pruned try from before version 4: your records show that it leaves out no line of a linked group
+    #[arg(long, requires = "retry")]
+    checked_groups: bool,
     /// The number from `fence raise`. No block can include the payment once its key has another
     #[arg(long, value_name = "N")]
     fence: Option<switchyard_client::Fence>,
@@ -102,6 +105,7 @@ impl PaymentOptions {
             expires_in,
             is_retry: self.retry,
             is_checked_unpaid: self.checked_unpaid,
+            has_checked_groups: self.checked_groups,
             fence: self.fence,
         };
         match self.name.as_deref().and_then(|label| Some((label, values::check_new_name(label).err()?))) {

@@ -24,6 +24,8 @@ pub struct Manner {
     pub is_retry: bool,
     /// See [`Job::checked_unpaid`].
     pub is_checked_unpaid: bool,
+    /// See [`Job::checked_groups`].
+    pub has_checked_groups: bool,
     pub fence: Option<switchyard_client::Fence>,
 }
 
@@ -38,7 +40,11 @@ impl Manner {
     /// Gives `job` that deadline and the rest.
     pub fn impose(self, job: Job, not_after: Option<Timestamp>) -> Job {
         let job = not_after.into_iter().fold(job, Job::not_after);
-        self.fence.into_iter().fold(job, Job::fence).checked_unpaid(self.is_checked_unpaid)
+        self.fence
+            .into_iter()
+            .fold(job, Job::fence)
+            .checked_unpaid(self.is_checked_unpaid)
+            .checked_groups(self.has_checked_groups)
     }
 }
 

@@ -44,7 +44,7 @@ pub fn prune(folder: &Folder) {
 }
 
 /// Account 1's line has failed, and account 3's with it.
-fn retry_one_leg_of_a_swap(version: FormatVersion) -> Net {
+fn retry_one_leg_of_a_swap(version: FormatVersion, refusal: &str) -> Net {
     let net = pruning_net(version);
     let (folder, key) = (&net.folder, new_key(&net.folder, "firm.key"));
     [1, 3]
@@ -59,13 +59,13 @@ fn retry_one_leg_of_a_swap(version: FormatVersion) -> Net {
     prune(folder);
     let retry = folder.run("transfer --from 1 --to 20 --amount 5 --name swap --retry --key firm.key");
     assert_eq!(balance(folder, 20), OPENING, "one leg has settled alone");
-    retry.fails(2, "only together with other lines");
+    retry.fails(2, refusal);
     net
 }
 
 #[test]
 fn a_retry_keeps_a_pruned_group_of_several_payers_whole() {
-    let mut net = retry_one_leg_of_a_swap(FormatVersion::V4);
+    let mut net = retry_one_leg_of_a_swap(FormatVersion::V4, "only together with other lines");
     let bound = "transfer --from 1 --to 20 --amount 5 --name swap --retry --key firm.key --validator 1";
     net.folder.run(bound).fails(2, "only together with other lines");
     // Neither retry needs a receipt, so neither waits for a validator that may hold one.
@@ -76,11 +76,76 @@ fn a_retry_keeps_a_pruned_group_of_several_payers_whole() {
     folder.run("transfer --from 5 --to 22 --amount 5 --name alone --retry").done();
 }
 
-/// A known issue: version 3 kept nothing of a group but its payers' own outcomes.
+/// Version 3 kept nothing of a group but its payers' own outcomes.
 #[test]
-#[should_panic(expected = "one leg has settled alone")]
 fn a_retry_keeps_a_pruned_group_from_before_version_4_whole() {
-    retry_one_leg_of_a_swap(FormatVersion::V3);
+    let Net { folder, processes: _running } = &retry_one_leg_of_a_swap(FormatVersion::V3, "--checked-groups");
+    folder.write("mended.csv", &folder.read("results.csv").replace(",99999,", ",20,"));
+    let whole = "submit mended.csv --only-refused --key firm.key";
+    folder.run(whole).fails(2, "--checked-groups");
+    assert_eq!(folder.run(&format!("{whole} --checked-groups")).done()["settled"], 2);
+    folder.run("transfer --from 5 --to 22 --amount 5 --name alone --retry --checked-groups").done();
+}
+
+fn activate_version_5(folder: &Folder) {
+    [4, 5].iter().for_each(|version| _ = folder.run(&format!("upgrade now --to {version}")).done());
+}
+
+/// As a program without our libraries does.
+fn issue_raw(folder: &Folder, issuer: u64, name: &str) -> Option<switchyard_client::Cause> {
+    use switchyard_types::*;
+    let transfer =
+        Transfer { from: AccountId(issuer as u32), to: AccountId(20), amount: 7, reference: String::new() };
+    let action = Action::Lines(vec![Line::new(Operation::Issue, transfer)]);
+    folder.with_client(async |client, keys| {
+        client.connect().await;
+        let signed = client
+            .sign_with(client.terms(), &*keys, Some(Name::of_job(name, &action)), action.clone())
+            .await
+            .unwrap();
+        let address = format!("http://{}", client.network().validators[0].api);
+        let mut api = switchyard_api::validator_client::ValidatorClient::connect(address).await.unwrap();
+        let request =
+            switchyard_api::SubmitRequest { submission: encode(&signed).into(), ..Default::default() };
+        api.submit(request)
+            .await
+            .err()
+            .map(|status| switchyard_api::Refusal::from_status(&status).unwrap().cause())
+    })
+}
+
+#[test]
+fn the_ledger_keeps_a_new_issuer_from_the_names_of_those_that_it_has_listed() {
+    use switchyard_client::Cause::{HistoryUnknown, Overtaken};
+    for is_pruned in [false, true] {
+        let net = if is_pruned {
+            pruning_net(FormatVersion::V3)
+        } else {
+            Net::in_version(FormatVersion::V3, 4, OPENING)
+        };
+        let (folder, first) = (&net.folder, name_an_issuer(&net.folder));
+        let issue = |name| folder.run(&format!("issue --to 20 --amount 100 --name {name}"));
+        issue("funding").done();
+        let second = name_an_issuer(folder);
+        issue("own").done();
+        activate_version_5(folder);
+        assert_eq!(issue("own").done()["repeat"], true);
+        issue("new").fails(1, "currency list-former EUR");
+        assert_eq!(issue_raw(folder, second, "funding"), Some(HistoryUnknown));
+        if is_pruned {
+            prune(folder);
+            folder.run("currency list-former EUR").fails(2, "--accounts");
+            folder.run(&format!("currency list-former EUR --accounts {first}")).done();
+        }
+        assert_eq!(
+            folder.run("currency list-former EUR").done()["former_issuers"],
+            serde_json::json!([first])
+        );
+        assert_eq!(issue_raw(folder, second, "funding"), Some(Overtaken));
+        issue("funding").fails(1, "was the issuer");
+        issue("new").done();
+        assert_eq!(balance(folder, 20), OPENING + 300, "one name has issued twice");
+    }
 }
 
 fn name_an_issuer(folder: &Folder) -> u64 {
@@ -111,28 +176,29 @@ fn a_pruned_issue_from_before_version_4_binds_later_issuers_although_its_lines_c
     assert_eq!(balance(&net.folder, 20), OPENING + 201);
 }
 
-/// A known issue: nothing shows any more that the account was no issuer.
 #[test]
-#[should_panic(expected = "the name is refused")]
 fn a_customers_pruned_transfer_from_before_version_4_leaves_its_name_to_the_issuer() {
     let Net { folder, processes: _running } = &pruning_net(FormatVersion::V3);
     folder.run(&format!("account open --member 1 --public-key {}", new_key(folder, "own.key"))).done();
     folder.run("transfer --from 5 --to 100 --amount 9").done();
     folder.run("transfer --from 100 --to 5 --amount 9 --name monday --key own.key").done();
-    name_an_issuer(folder);
+    let issuer = name_an_issuer(folder);
     prune(folder);
+    activate_version_5(folder);
+    folder.run(&format!("currency list-former EUR --accounts {issuer}")).done();
     let issued = folder.run("issue --to 20 --amount 100 --name monday");
     assert_ne!(issued.json["error"], "used", "the name is refused");
     issued.done();
 }
 
-/// A known issue. The search takes ten times as long, so a fast machine cannot pass by chance.
+/// A search of all the accounts would take ten times as long.
 #[test]
-#[should_panic(expected = "the search outlasts the timeout")]
 fn an_issuer_that_is_named_before_version_4_in_a_pruned_block_issues_within_its_timeout() {
     let Net { folder, processes: _running } = &pruning_net(FormatVersion::V3);
     let issuer = name_an_issuer_after(folder, 8);
     prune(folder);
+    activate_version_5(folder);
+    folder.run(&format!("currency list-former EUR --accounts {issuer}")).done();
     assert!(issues_in_time(folder, issuer, Duration::from_secs(1)), "the search outlasts the timeout");
 }
 
@@ -187,7 +253,9 @@ fn the_end_of_a_hold_has_its_labels_although_its_first_block_is_pruned() {
     let Net { folder, processes: _running } = &pruning_net(FormatVersion::NEWEST);
     let tag = "00000000-0000-4000-8000-000000000001";
     let place = |seconds| {
-        let line = format!("hold place --from 1 --to 2 --amount 5 --reference ORDER-1 --tag {tag} --expires-in {seconds}");
+        let line = format!(
+            "hold place --from 1 --to 2 --amount 5 --reference ORDER-1 --tag {tag} --expires-in {seconds}"
+        );
         folder.run(&line).done()["hold"].as_str().unwrap().parse::<switchyard_types::HoldId>().unwrap()
     };
     let long = place(900);

@@ -81,10 +81,9 @@ fn issue_again(net: Net, meanwhile: impl FnOnce(&Net)) {
     assert_eq!(balance(&net.folder, 20), OPENING + 100, "one name has issued twice");
 }
 
-/// A known issue. The other payer has used the name for a job whose issue came from another account.
+/// The other payer has used the name for a job whose issue came from another account.
 #[test]
-#[should_panic(expected = "cause: Conflict")]
-fn known_bug_a_former_issuers_job_with_another_payer_is_called_a_conflict() {
+fn a_former_issuers_job_with_another_payer_is_called_used() {
     let Net { folder, processes: _running } = &Net::in_version(FormatVersion::V3, 4, OPENING);
     let key = SecretKey::from_seed(&[7; 32]);
     folder.run(&format!("account rekey 2 --public-key {}", key.public_key())).done();

@@ -156,12 +156,13 @@ impl Run {
     async fn unless_begun(&self, free: Result<(), Error>) -> Result<(), Error> {
         let obstacle = match free {
             Err(error) if is_about_rivals(&error) || error.is_refusal(Cause::Used) => error,
-            Err(error @ Error::Invalid(_)) => error,
+            Err(error @ (Error::Invalid(_) | Error::Refused { cause: Cause::HistoryUnknown, .. })) => error,
             free => return free,
         };
         let mut now = Self::unread(&self.client, &self.job, self.generation);
         now.read().await?;
-        if now.is_new() { Err(now.conflict().unwrap_or(obstacle)) } else { Ok(()) }
+        let conflict = now.conflict().filter(|_| !obstacle.is_refusal(Cause::Used));
+        if now.is_new() { Err(conflict.unwrap_or(obstacle)) } else { Ok(()) }
     }
 
     async fn require_no_rival(&self) -> Result<(), Error> {

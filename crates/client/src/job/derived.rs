@@ -23,7 +23,14 @@ impl Client {
         let mut reserved = reservation_of(label);
         if reserved.is_none() && content.lines().any(|line| line.changes_supply()) {
             reserved = match Box::pin(self.require_no_unnoted_issue(label, &content.action)).await {
-                Err(error) if !error.is_refusal(Cause::Used) => return Err(error),
+                Err(error)
+                    if !matches!(
+                        error,
+                        Error::Refused { cause: Cause::Used | Cause::HistoryUnknown, .. }
+                    ) =>
+                {
+                    return Err(error);
+                }
                 free => free.err(),
             };
         }

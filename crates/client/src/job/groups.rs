@@ -2,7 +2,7 @@
 //!
 //! The first try's receipt shows its groups, and from version 4 on so does a [note](Note::RefusedGroups). If an earlier block is
 //! pruned, the outcomes under the name still show that each `linked_failed` line was linked to its neighbours, as far as the one
-//! line of its group that has a refusal of its own.
+//! line of its group that has a refusal of its own. They do not show another payer's lines, so the caller must vouch for the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,9 @@ use super::{Job, LineResult};
 use crate::{Client, Error};
 
 const RECEIPTS_AT_ONCE: usize = 16;
+const UNCHECKED: &str = "the first try is from before version 4 and its block is pruned, so nothing shows whether a refused line was \
+                         linked to another payer's. Nothing was sent. If your records show that this retry has all of each linked group, \
+                         add --checked-groups to the command, or `checked_groups` to the call";
 
 /// Where the chain has a submission of the first try.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,16 +79,23 @@ impl Client {
         }
         // Versions 1 and 2 had no groups.
         tries.retain(|_, first| !first.outcomes.is_empty());
-        let finding = Vec::from_iter(tries.into_iter().map(|(sent, first)| self.split_in(sent, first)));
+        let finding = Vec::from_iter(
+            tries.into_iter().map(|(sent, first)| self.split_in(sent, first, job.has_checked_groups)),
+        );
         let found: Vec<_> = stream::iter(finding).buffered(RECEIPTS_AT_ONCE).try_collect().await?;
         Ok(found.into_iter().flatten().min())
     }
 
-    async fn split_in(&self, sent: Sent, first: FirstTry) -> Result<Option<usize>, Error> {
+    async fn split_in(&self, sent: Sent, first: FirstTry, is_checked: bool) -> Result<Option<usize>, Error> {
         let linked = Box::pin(self.linked_lines(sent)).await?;
         let is_split =
             |at| linked.as_ref().map_or_else(|| first.may_split_at(at), |all| first.splits_at(at, all));
-        Ok(first.retried.iter().find(|(at, _)| is_split(**at)).map(|(_, (place, _))| *place))
+        match first.retried.iter().find(|(at, _)| is_split(**at)) {
+            None if linked.is_none() && !is_checked => {
+                Err(SubmissionError::Inconsistent { reason: UNCHECKED }.into())
+            }
+            split => Ok(split.map(|(_, (place, _))| *place)),
+        }
     }
 
     /// The positions of the refused lines that were linked to the next, unless nothing shows them any more.
@@ -153,12 +163,5 @@ mod tests {
         {
             assert!(may_split(outcomes, groups), "{outcomes} {groups}");
         }
-    }
-
-    /// A known issue of tries from before version 4: a name shows only its own payer's lines.
-    #[test]
-    #[should_panic(expected = "the group is split")]
-    fn outcomes_alone_show_that_a_group_lacks_another_payers_line() {
-        assert!(may_split("-x?", "11 "), "the group is split");
     }
 }

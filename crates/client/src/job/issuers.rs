@@ -3,9 +3,9 @@
 //! A name counts in one account, and each motion that names an issuer opens a new one. From version 4 on, the ledger notes
 //! such names by currency too, and each issuer's predecessor. Earlier names must be sought. An issuer of that time is the
 //! founding one, or an account that was opened after the genesis and no later than the last issuer of that time.
-//! While the blocks are held, the members' motions show just which.
+//! While the blocks are held, the members' motions show just which. From version 5 on, the ledger [knows them](super::lineage).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -18,10 +18,6 @@ use crate::{Client, Error};
 /// The names of so many accounts are read about as quickly as the motions are found.
 const FEW_ACCOUNTS: u32 = 1 << 16;
 const READS_AT_ONCE: usize = 16;
-
-fn issuers_in(action: &Action) -> BTreeSet<AccountId> {
-    action.lines().filter(LineRef::changes_supply).map(LineRef::actor).collect()
-}
 
 fn used(label: &str, former: AccountId, height: Height) -> Error {
     let detail = format!(
@@ -41,7 +37,7 @@ impl Client {
     /// The ledger calls a submission overtaken if another issuer has used its name. That would invite its sender to go on.
     pub(crate) async fn explain_overtaken(&self, content: &Content, error: Error) -> Error {
         let Some(name) = &content.name else { return error };
-        match self.require_no_noted_issue(&name.label, &content.action).await {
+        match self.require_no_former_issue(&name.label, &content.action).await {
             Ok(()) => error,
             Err(used) if used.is_refusal(Cause::Used) => used,
             Err(unread) => Error::Unknown {
@@ -52,7 +48,7 @@ impl Client {
     }
 
     async fn require_no_noted_issue(&self, label: &str, action: &Action) -> Result<(), Error> {
-        let issuers = &issuers_in(action);
+        let issuers = &action.issuers();
         if issuers.is_empty() {
             return Ok(());
         }
@@ -78,15 +74,19 @@ impl Client {
         Ok(self.account(account, None).await?.1.currency)
     }
 
-    /// As [`Self::require_no_former_issue`], for the issues from before version 4, which the ledger does not heed.
+    /// As [`Self::require_no_former_issue`], for the issues from before version 4.
     pub(super) async fn require_no_unnoted_issue(&self, label: &str, action: &Action) -> Result<(), Error> {
-        let (genesis, mut issuers) = (&self.network().genesis, issuers_in(action));
+        let (genesis, mut issuers) = (&self.network().genesis, action.issuers());
         issuers.retain(|issuer| genesis.currencies.iter().all(|currency| currency.issuer != Some(*issuer)));
         if issuers.is_empty() || genesis.format_version() >= FormatVersion::V4 {
             return Ok(());
         }
         for (number, currency) in self.currencies().await?.into_iter().enumerate() {
             let Some(issuer) = currency.issuer.filter(|issuer| issuers.contains(issuer)) else { continue };
+            if self.shared.chain.has_reached(FormatVersion::V5, self.generation()) {
+                Box::pin(self.require_no_use_in_lineage(label, issuer, &currency.code)).await?;
+                continue;
+            }
             let Some(last) = self.last_unnoted_issuer(issuer).await? else { continue };
             let founder = genesis.currencies.get(number).and_then(|currency| currency.issuer);
             let later = self.possible_issuers(last).await.into_iter().filter(|its| *its != issuer);
@@ -118,7 +118,7 @@ impl Client {
     }
 
     /// Headers count the motions so far, so halving the chain leads to each block that has carried one.
-    async fn named_issuers(&self) -> Result<Vec<AccountId>, Error> {
+    pub(super) async fn named_issuers(&self) -> Result<Vec<AccountId>, Error> {
         let newest = self.latest_header().await?;
         let mut counts = BTreeMap::from([(0, 0), (newest.height.0, newest.motions)]);
         let carriers = loop {

@@ -19,6 +19,7 @@ mod family;
 mod groups;
 mod issuers;
 mod lane;
+mod lineage;
 mod old_receipts;
 mod pause;
 mod pay;
@@ -59,6 +60,8 @@ pub struct Job {
     unless_begun: Option<Error>,
     /// See [`Self::checked_unpaid`].
     is_checked_unpaid: bool,
+    /// See [`Self::checked_groups`].
+    has_checked_groups: bool,
 }
 
 struct List {
@@ -95,7 +98,16 @@ impl Job {
         let terms = Terms { generation: None, after: None, not_after: None, fence: None };
         let (list, unless_begun) =
             (Arc::new(List { action, actors, numbers }), derived::reservation_of(&label));
-        Self { label, digest, list, terms, basis: None, unless_begun, is_checked_unpaid: false }
+        Self {
+            label,
+            digest,
+            list,
+            terms,
+            basis: None,
+            unless_begun,
+            is_checked_unpaid: false,
+            has_checked_groups: false,
+        }
     }
 
     /// It is reported and finished, but never begun. Paying it fails with `otherwise` on a chain that holds none of its
@@ -110,6 +122,13 @@ impl Job {
     #[must_use]
     pub fn checked_unpaid(self, is_checked_unpaid: bool) -> Self {
         Self { is_checked_unpaid, ..self }
+    }
+
+    /// States that no refused line was linked to a line that the retry leaves out. A retry needs this if the first try is from
+    /// before version 4 and its block is pruned, since nothing else shows its groups.
+    #[must_use]
+    pub fn checked_groups(self, has_checked_groups: bool) -> Self {
+        Self { has_checked_groups, ..self }
     }
 
     /// No block with a later time includes any of its lines. Like the other conditions, this is no part of the job's

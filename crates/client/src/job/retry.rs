@@ -119,7 +119,8 @@ impl Client {
             }
             let refusals = places.iter().map(|place| results[*place].into()).collect();
             let next = Job { terms: job.terms, ..Job::resting_on(&label, refusals, job.action_at(&places)) }
-                .checked_unpaid(job.is_checked_unpaid);
+                .checked_unpaid(job.is_checked_unpaid)
+                .checked_groups(job.has_checked_groups);
             let Some(newer) = self.final_results(&next).await? else {
                 return Ok((results, Some((next, places))));
             };

@@ -58,9 +58,11 @@ impl Client {
         self.mentioning_retry(job, begun).await
     }
 
-    /// A conflict invites a new name, but the other contents may be those of a refused try that has been mended and paid.
+    /// A conflict invites a new name, but the other contents may be those of a refused try that has been mended and paid,
+    /// or those of this very job under a former issuer.
     pub(super) async fn mentioning_retry<T>(&self, job: &Job, answer: Result<T, Error>) -> Result<T, Error> {
         let Err(Error::Refused { cause: cause @ Cause::Conflict, detail }) = &answer else { return answer };
+        Box::pin(self.require_no_former_issue(job.label(), job.action())).await?;
         let (Some(fact), scopes) = (detail.strip_suffix(NEEDS_NEW_NAME), Vec::from_iter(job.actors())) else {
             return answer;
         };

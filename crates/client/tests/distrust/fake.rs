@@ -611,7 +611,10 @@ impl Validator for Service {
             let (id, ledger, at) = (Digest(*id), &chain.ledger, chain.ledger.certified().height);
             let record = ledger.hold(&id, at).unwrap().map(|(_, proof)| proof);
             let proof = record.or_else(|| ledger.hold_labels(&labels_id(id), at).unwrap());
-            proof.filter(|_| matches!(conduct, Conduct::KeepsOnlyState(_))).map(|its| bytes(&its)).unwrap_or_default()
+            proof
+                .filter(|_| matches!(conduct, Conduct::KeepsOnlyState(_)))
+                .map(|its| bytes(&its))
+                .unwrap_or_default()
         };
         let proofs = request.get_ref().ids.as_chunks().0.iter().map(prove).collect();
         Ok(Response::new(HoldsReply {

@@ -179,7 +179,12 @@ async fn a_block_is_given_up_only_without_validators_that_stay_away_and_may_all_
 
 /// The reference of the accept of a hold with so long to live, whose block only an `observer` has. Unless the validators
 /// `show_labels`, it is as a hold from before version 5.
-async fn accept_beside(observer: Conduct, show_labels: bool, life: Duration, timeout: Duration) -> Result<String, Error> {
+async fn accept_beside(
+    observer: Conduct,
+    show_labels: bool,
+    life: Duration,
+    timeout: Duration,
+) -> Result<String, Error> {
     tick_while_idle();
     let net = Fakes::start(&[]);
     let (payer, payee, until) = (AccountId(0), AccountId(1), now() + life);
@@ -191,7 +196,9 @@ async fn accept_beside(observer: Conduct, show_labels: bool, life: Duration, tim
     let room = HoldRoom { member: ValidatorId(0), is_long: false, is_pooled: false, key: None };
     let kind = HoldKind::Hold { payer, payee, amount: 5, state: HoldState::Open };
     let record = HoldRecord { id, until, placed, ended: None, room, is_named: false, kind };
-    (0..VALIDATORS).for_each(|validator| net.set(validator, if show_labels { KeepsOnlyState(placed) } else { KeepsOnly(record) }));
+    (0..VALIDATORS).for_each(|validator| {
+        net.set(validator, if show_labels { KeepsOnlyState(placed) } else { KeepsOnly(record) })
+    });
     let client = observed(&net, &[observer], true).with_timeout(timeout);
     let accept = switchyard_client::HoldAnswer::Accept(None);
     let answered = client.answer_hold(&TEST, id, None, accept).await?;

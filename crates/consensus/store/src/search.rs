@@ -107,19 +107,24 @@ impl History {
 
     /// As [`Self::find_shared`], but only if `account` has signed for a line.
     pub fn find_signed(&self, account: Scope, id: SubmissionId) -> Result<(Search, Scope), ReadError> {
-        self.find_part(account, id, |entry| entry.submission.content.action.actors().iter().any(|its| its.0 == account))
+        self.find_part(account, id, |entry| {
+            entry.submission.content.action.actors().iter().any(|its| its.0 == account)
+        })
     }
 
-    fn find_part(&self, account: Scope, id: SubmissionId, fits: impl Fn(&Entry) -> bool) -> Result<(Search, Scope), ReadError> {
+    fn find_part(
+        &self,
+        account: Scope,
+        id: SubmissionId,
+        fits: impl Fn(&Entry) -> bool,
+    ) -> Result<(Search, Scope), ReadError> {
         let mut scope = account;
         let find = |step: &Step| {
             if !step.included().any(|glance| glance.id == id) {
                 return releases(step).find(|(its, _)| *its == (account, id)).map(|its| its.1);
             }
             step.blocks().into_iter().find_map(|Block { header, entries }| {
-                let found = entries
-                    .iter()
-                    .find(|its| its.submission.content.id == id && fits(its))?;
+                let found = entries.iter().find(|its| its.submission.content.id == id && fits(its))?;
                 scope = found.submission.content.scope();
                 Some(header.height)
             })

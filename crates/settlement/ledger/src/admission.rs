@@ -56,11 +56,19 @@ impl State {
         let member = self.authorise(&candidate.submission, &self.governance, |id| self.accounts.get(id))?;
         check_fence(content, |id| self.accounts.get(id))?;
         self.check_key_changes(&candidate.submission, &self.ids.extent())?;
+        // A conflict would invite a new name, under which the job would issue again.
+        let heeds_issuers_first = content.name.is_some() && self.follows(FormatVersion::V5);
+        if heeds_issuers_first && clash != Some(Fate::Overtaken) {
+            self.check_former_issuers(content)?;
+            self.check_lineage(content)?;
+        }
         if let Some(fate) = clash {
             return Err(fate);
         }
         if self.follows(FormatVersion::V4) {
-            self.check_former_issuers(content)?;
+            if !heeds_issuers_first {
+                self.check_former_issuers(content)?;
+            }
             self.check_first_try(content)?;
             self.check_claims(content)?;
             self.check_later_tries(content, now)?;
@@ -158,6 +166,9 @@ impl State {
             self.note_issues(&candidate.submission.content, stamp, index, outcomes);
             self.note_refused_groups(&candidate.submission.content, stamp, index, outcomes);
             self.record_refused_try(&candidate.submission.content, stamp, outcomes[0]);
+        }
+        if candidate.submission.content.name.is_some() && self.follows(FormatVersion::V5) {
+            self.note_former_issuers(&candidate.submission.content, stamp, index);
         }
     }
 

@@ -96,7 +96,9 @@ impl Ledger {
 
     /// Where to fetch the names for an execution that comes before the next commit.
     pub fn shelved(&self) -> Shelved {
-        Shelved { unnoted_issuers: self.state.charter.unnoted_issuers.clone(), ..self.state.book.shelved() }
+        let State { charter, book, .. } = &self.state;
+        let has_lineages = charter.accounts_before_notes.is_some() && self.state.follows(FormatVersion::V5);
+        Shelved { unnoted_issuers: charter.unnoted_issuers.clone(), has_lineages, ..book.shelved() }
     }
 
     /// As [`Self::execute_with`], for a ledger whose shelf cannot fail.
@@ -105,7 +107,8 @@ impl Ledger {
         self.execute_with(proposal, batches, names)
     }
 
-    /// Undoes whatever was executed after the proposal's parent, and then executes the proposal. It reads no disk.
+    /// Undoes whatever was executed after the proposal's parent, and then executes the proposal. It reads no disk, except
+    /// for the names of issuers from before version 4.
     ///
     /// `batches` are those that it names, with their signatures checked, and `names` were fetched for them. Panics
     /// unless the parent is the newest committed proposal, or is executed and not undone.

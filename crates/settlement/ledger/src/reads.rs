@@ -147,7 +147,9 @@ impl Ledger {
     pub fn hold_labels(&self, id: &HoldId, height: Height) -> Result<Option<HoldProof>, ReadError> {
         let open = self.hold(id, height)?.filter(|(record, _)| record.ended.is_none());
         Ok(open.and_then(|(_, proof)| match proof.label_tail() {
-            LabelTail::Cell(cell) => Some(HoldProof { cell, leaf: self.prove(Table::Holds, cell, height), ..proof }),
+            LabelTail::Cell(cell) => {
+                Some(HoldProof { cell, leaf: self.prove(Table::Holds, cell, height), ..proof })
+            }
             _ => None,
         }))
     }

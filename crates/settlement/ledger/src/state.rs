@@ -31,6 +31,8 @@ pub struct Charter {
     currencies: Vec<FoundingCurrency>,
     /// The founding issuers, if the network began before version 4 and so took no notes of their issues.
     pub unnoted_issuers: Arc<[AccountId]>,
+    /// How many accounts such a network was founded with.
+    pub accounts_before_notes: Option<u32>,
     pub capacity: Capacity,
 }
 
@@ -39,6 +41,8 @@ impl Charter {
         let unnoted = genesis.currencies.iter().filter(|_| genesis.format_version() < FormatVersion::V4);
         Self {
             unnoted_issuers: unnoted.filter_map(|currency| currency.issuer).collect(),
+            accounts_before_notes: (genesis.format_version() < FormatVersion::V4)
+                .then(|| genesis.account_count()),
             network: genesis.id(),
             founders: genesis.members.clone(),
             currencies: genesis.currencies.clone(),

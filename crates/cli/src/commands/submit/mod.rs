@@ -56,6 +56,9 @@ pub struct Args {
     /// With --only-refused, once the job's blocks are pruned: no spreadsheet has rewritten a reference, as from 000123 to 123
     #[arg(long, requires = "only_refused")]
     checked_references: bool,
+    /// For a retry of a pruned try from before version 4: your records show that it leaves out no line of a linked group
+    #[arg(long, requires = "only_refused")]
+    checked_groups: bool,
     /// Settle every line or none. The file must fit one submission: up to 2,000 lines, whose payers have one key
     #[arg(long)]
     all_or_nothing: bool,
@@ -110,7 +113,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 (records.collect(), &lines),
                 args.name,
                 args.all_or_nothing,
-                args.checked_references,
+                [args.checked_references, args.checked_groups],
             )
             .await?
         }
@@ -121,6 +124,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         fence: args.fence,
         is_retry: false,
         is_checked_unpaid: args.only_refused,
+        has_checked_groups: args.checked_groups,
     };
     let not_after = manner.not_after(&client, began).await?;
     let (job, mut run) = without_details::begin(&client, job, |job| manner.impose(job, not_after)).await?;
@@ -163,10 +167,12 @@ async fn job_of_refused(
     (records, lines): (Vec<Line>, &[usize]),
     given_name: Option<String>,
     is_one_group: bool,
-    has_checked_references: bool,
+    [has_checked_references, has_checked_groups]: [bool; 2],
 ) -> Result<(Job, Option<Failure>), Failure> {
     // Where the user's word is needed, `again::label` demands it.
-    let retry = Job::of_refused(first_job, refusals::listed_in(file).zip(records)).checked_unpaid(true);
+    let retry = Job::of_refused(first_job, refusals::listed_in(file).zip(records))
+        .checked_unpaid(true)
+        .checked_groups(has_checked_groups);
     let rewritten =
         refusals::check(client, first_job, &retry, lines, is_one_group, has_checked_references).await?;
     let label = again::label(client, first_job, &retry, given_name).await?;

@@ -69,7 +69,7 @@ fn an_accept_outlasts_the_refused_tries_of_a_fast_machine() {
             let signed = client.sign_with_id(id, client.terms(), &*keys, None, action.clone()).await.unwrap();
             assert_eq!(client.submit(&signed, None).await.unwrap().outcomes(), [Outcome::Frozen]);
         };
-        client.connect().await.unwrap();
+        client.connect().await;
         fast_try().await;
         let keep_trying = async {
             for _ in 0..10 {

@@ -67,7 +67,9 @@ async fn locate(
             Trace::Pending => return Ok(Err(MISSING.into())),
             Trace::Copied(height, other) => {
                 let hint = switchyard_api::ask_by(other, height);
-                return Ok(Err(format!("{MISSING} as this account's own, and it can still settle. However, {hint}")));
+                return Ok(Err(format!(
+                    "{MISSING} as this account's own, and it can still settle. However, {hint}"
+                )));
             }
             Trace::Old => {}
         }

@@ -90,6 +90,10 @@ pub(super) fn answer_excluded(
             Cause::Overtaken,
             "other submissions hold lines of this job: read the name's results, and send only the rest",
         ),
+        Fate::HistoryUnknown if !ticket.decode().content.action.issuers().is_empty() => refusal(
+            Cause::HistoryUnknown,
+            "an earlier version may have used the name, and the old names have not been imported, or the issuer has not listed the former issuers",
+        ),
         Fate::HistoryUnknown => refusal(Cause::HistoryUnknown, HISTORY_UNKNOWN),
         Fate::Paused => {
             refusal(Cause::Paused, "its currency has been paused since a loss, until the issuer resumes it")

@@ -49,17 +49,31 @@ impl State {
     }
 
     /// The places of the `lines` on deals that have no record yet, with those deals' ids, if such a line takes a name.
-    pub fn new_deals(&self, lines: &[Line], records: &[Option<Digest>], occasion: Occasion) -> Vec<(usize, DealId)> {
+    pub fn new_deals(
+        &self,
+        lines: &[Line],
+        records: &[Option<Digest>],
+        occasion: Occasion,
+    ) -> Vec<(usize, DealId)> {
         if occasion.is_named || !self.follows(FormatVersion::V5) {
             return Vec::new();
         }
-        let is_on_deal = |line: &Line| matches!(line.detail.operation, Operation::Join(_) | Operation::Cancel(_));
+        let is_on_deal =
+            |line: &Line| matches!(line.detail.operation, Operation::Join(_) | Operation::Cancel(_));
         let places = (0..lines.len()).filter(|place| is_on_deal(&lines[*place]));
-        places.filter_map(|place| Some((place, records[place].filter(|id| self.holds.find(id).is_none())?))).collect()
+        places
+            .filter_map(|place| Some((place, records[place].filter(|id| self.holds.find(id).is_none())?)))
+            .collect()
     }
 
     /// For the [`Self::new_deals`], once their `lines` have had these `outcomes`.
-    pub fn charge_new_deals(&mut self, new: Vec<(usize, DealId)>, lines: &[Line], outcomes: &[Outcome], now: Timestamp) {
+    pub fn charge_new_deals(
+        &mut self,
+        new: Vec<(usize, DealId)>,
+        lines: &[Line],
+        outcomes: &[Outcome],
+        now: Timestamp,
+    ) {
         let mut begun = BTreeSet::new();
         for (place, id) in new {
             if outcomes[place].is_success() && begun.insert(id) {

@@ -55,7 +55,8 @@ impl State {
             }
             HoldKind::Deal { .. } => None,
         };
-        let mut overdue = Vec::from_iter(found.iter().map(|found| Overdue { found: *found, release: release(found) }));
+        let mut overdue =
+            Vec::from_iter(found.iter().map(|found| Overdue { found: *found, release: release(found) }));
         overdue.sort_by_key(|overdue| overdue.release);
         overdue
     }

@@ -59,7 +59,9 @@ impl State {
         let kind = HoldKind::Hold { payer, payee, amount, state: HoldState::Open };
         let record = self.new_record((id, until, kind), (payer, member), 1, occasion)?;
         let tail = match self.governance.epoch.version {
-            version if version >= FormatVersion::V5 => self.holds.insert_labels(&HoldLabels::of(line.as_ref())),
+            version if version >= FormatVersion::V5 => {
+                self.holds.insert_labels(&HoldLabels::of(line.as_ref()))
+            }
             FormatVersion::V4 => LabelTail::Marks(label_marks(id, line)),
             _ => LabelTail::Unknown,
         };
@@ -102,9 +104,10 @@ impl State {
             HoldState::Open if now <= found.record.until => {
                 let agrees = match self.holds.label_tail(&found) {
                     LabelTail::Cell(_) => self.holds.labels(&found).admit(HoldLabels::of(line.as_ref())),
-                    LabelTail::Marks(placed) => {
-                        label_marks(id, line).into_iter().zip(placed).all(|(mark, placed)| mark == placed || mark == BLANK)
-                    }
+                    LabelTail::Marks(placed) => label_marks(id, line)
+                        .into_iter()
+                        .zip(placed)
+                        .all(|(mark, placed)| mark == placed || mark == BLANK),
                     LabelTail::Unknown => true,
                 };
                 require(agrees, Outcome::UnknownHold).map(|()| found)

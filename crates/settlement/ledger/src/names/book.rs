@@ -79,7 +79,12 @@ impl Book {
     }
 
     pub fn shelved(&self) -> Shelved {
-        Shelved { shelf: self.shelf.clone(), pages: self.first, unnoted_issuers: Arc::default() }
+        Shelved {
+            shelf: self.shelf.clone(),
+            pages: self.first,
+            unnoted_issuers: Arc::default(),
+            has_lineages: false,
+        }
     }
 
     /// Must come before each execution.
@@ -94,6 +99,11 @@ impl Book {
             Some(&(page, offset)) => self.page(page).map(|its| its.record_at(offset as usize)),
             None => self.fetched.records.get(key).cloned(),
         }
+    }
+
+    /// As [`Self::find`], for a key that has not been fetched. It may wait for the disk.
+    pub fn find_anywhere(&self, key: Key) -> Result<Option<BookRecord>, Unreadable> {
+        self.find(&key).map_or_else(|| self.shelved().find_one(key), |record| Ok(Some(record)))
     }
 
     pub fn end(&self) -> BookEnd {

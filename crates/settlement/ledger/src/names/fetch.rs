@@ -21,6 +21,8 @@ pub struct Shelved {
     pub(crate) pages: u64,
     /// Those of the ledger's charter. Only a fetch needs them.
     pub(crate) unnoted_issuers: Arc<[AccountId]>,
+    /// Whether the rules for [issuers from before version 4](super::lineage) apply.
+    pub(crate) has_lineages: bool,
 }
 
 /// Some batches, decoded, and what the shelf has under the keys that they need.
@@ -54,6 +56,9 @@ impl Shelved {
                 keys.extend(claim_keys(content).chain(first_try_keys(content)));
                 keys.extend(unnoted_keys(content, &self.unnoted_issuers).map(|(_, key)| key));
                 stems.extend(issue_stems(content));
+                if self.has_lineages {
+                    super::lineage::probe(content, &|key| self.find_one(key))?;
+                }
                 names.push((label, job, actors));
             }
         }
@@ -76,6 +81,10 @@ impl Shelved {
             slot += 1;
         }
         Ok(Fetched { windows, pages: self.pages, records })
+    }
+
+    pub(super) fn find_one(&self, key: Key) -> Result<Option<BookRecord>, Unreadable> {
+        Ok(self.find(vec![key])?.pop().map(|(_, record)| record))
     }
 
     pub(super) fn find(&self, mut keys: Vec<Key>) -> Result<Vec<(Key, BookRecord)>, Unreadable> {

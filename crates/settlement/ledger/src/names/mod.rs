@@ -5,6 +5,7 @@ mod claims;
 mod fetch;
 mod issues;
 mod keys;
+mod lineage;
 mod notes;
 mod orders;
 mod page;

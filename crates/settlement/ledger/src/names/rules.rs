@@ -63,7 +63,8 @@ impl State {
 
     pub fn has_name_or_spare(&self, account: AccountId, now: Timestamp) -> bool {
         let (day, limits) = (day_of(now), &self.charter.capacity.names);
-        self.quota.has_room(account, self.member_of(account), day, limits) || self.quota.has_spare(account, day, limits)
+        self.quota.has_room(account, self.member_of(account), day, limits)
+            || self.quota.has_spare(account, day, limits)
     }
 
     /// A frozen account's name is wasted, so that its member can still stop it.

@@ -16,7 +16,8 @@ fn labelled(operation: Operation, reference: &str, tag: Option<u8>) -> Line {
 }
 
 fn place(chain: &mut Chain) -> HoldId {
-    let placing = chain.lines(&[labelled(Operation::Hold { until: chain.in_seconds(100) }, "ORDER-1", Some(1))]);
+    let placing =
+        chain.lines(&[labelled(Operation::Hold { until: chain.in_seconds(100) }, "ORDER-1", Some(1))]);
     assert_eq!(chain.outcome(&placing), Held);
     placing.content.record_ids()[0].unwrap()
 }
@@ -67,7 +68,9 @@ fn a_release_carries_the_labels_and_is_stored_with_them() {
     let stored: Step = borsh::from_slice(&encode(&chain.execute(&[]))).unwrap();
     let [block] = &stored.blocks()[..] else { panic!("it makes one block") };
     assert_eq!(block.tree().root(), block.header.entries_root);
-    let lines = Vec::from_iter(block.entries.iter().flat_map(|its| its.submission.content.lines()).map(LineRef::to_line));
+    let lines = Vec::from_iter(
+        block.entries.iter().flat_map(|its| its.submission.content.lines()).map(LineRef::to_line),
+    );
     for (hold, reference, tag) in [(old, "", None), (new, "ORDER-1", Some(1))] {
         assert!(lines.contains(&labelled(Operation::Release { hold }, reference, tag)), "{lines:?}");
     }

@@ -8,6 +8,7 @@ mod cuts;
 mod deals;
 mod epochs;
 mod extremes;
+mod former_issuers;
 mod founding;
 mod hold_labels;
 mod hold_room;

@@ -209,7 +209,11 @@ impl Run {
                     .unwrap()
                     .map(|(its, proof)| (its, proof.check(id, header)));
                 assert_eq!(found, bank.records.get(id).map(|record| (*record, Ok(*record))));
-                let kept = self.models[0].bank.forgotten.get(id).filter(|record| record.is_named || matches!(record.kind, HoldKind::Deal { .. }));
+                let kept = self.models[0]
+                    .bank
+                    .forgotten
+                    .get(id)
+                    .filter(|record| record.is_named || matches!(record.kind, HoldKind::Deal { .. }));
                 assert_eq!(ledger.end_of(id), Ok(kept.copied()));
             }
             let mut open = ledger.open_holds(0..u32::MAX, header.height).unwrap().unwrap_or_default();

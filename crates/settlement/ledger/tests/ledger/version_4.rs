@@ -23,7 +23,7 @@ pub fn shelve(chain: &mut Chain, is_due: bool) {
     }
 }
 
-fn whole(chain: &mut Chain, label: &str, lines: &[Line]) -> Submission {
+pub fn whole(chain: &mut Chain, label: &str, lines: &[Line]) -> Submission {
     let mut job = chain.submission(key(lines[0].as_ref().actor().0), Action::of_lines(lines.to_vec()));
     job.content.name = Some(Name::of_job(label, &job.content.action));
     job
@@ -158,7 +158,7 @@ fn a_pause_stops_neither_a_claim_nor_a_payer_in_another_currency() {
     assert_eq!(new, ([Fate::Included, Fate::Included, Fate::Paused], -5));
 }
 
-fn issue(chain: &mut Chain, label: &str, issuer: u32, to: u32, amount: u64) -> Fate {
+pub fn issue(chain: &mut Chain, label: &str, issuer: u32, to: u32, amount: u64) -> Fate {
     let issue = whole(chain, label, &[Line::new(Operation::Issue, transfer(issuer, to, amount))]);
     chain.fate(&issue)
 }
@@ -350,20 +350,6 @@ fn what_a_founding_issuer_has_issued_or_redeemed_before_the_activation_is_not_do
             assert_eq!(issue(chain, label, 48, payee, 5), Fate::Included, "{label}");
         }
     }
-}
-
-/// A known issue: version 3 did not record which names had changed a supply. Our clients search for those.
-#[test]
-#[should_panic(expected = "one name has issued twice: [Included, Included]")]
-fn a_name_that_has_issued_before_the_activation_binds_later_issuers() {
-    let chain = &mut Chain::of(Genesis { version: 3, ..genesis_with_currencies(48) });
-    issue(chain, "changed", 0, 1, 5);
-    assert_eq!(set_currency(chain, 0, "EUR", 2), Opened(AccountId(48)));
-    issue(chain, "funding", 48, 1, 5);
-    activate(chain);
-    assert_eq!(set_currency(chain, 0, "EUR", 2), Opened(AccountId(49)));
-    let fates = [issue(chain, "changed", 49, 1, 6), issue(chain, "funding", 49, 1, 5)];
-    assert!(!fates.contains(&Fate::Included), "one name has issued twice: {fates:?}");
 }
 
 #[test]

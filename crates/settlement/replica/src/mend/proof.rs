@@ -62,7 +62,8 @@ impl Proof {
         let (id, sequence) = (proposal.id(), self.point.sequence.next());
         let (bytes, releases) = (borsh::object_length(step).map_err(|_| Flaw::TooLong)?, &execution.releases);
         // Each release counts as one with labels, so that there cannot be more of those without.
-        let unused = releases.iter().filter(|its| its.labels == HoldLabels::BLANK).count() * size_of::<HoldLabels>();
+        let unused =
+            releases.iter().filter(|its| its.labels == HoldLabels::BLANK).count() * size_of::<HoldLabels>();
         self.count(bytes + unused, releases.len())?;
         if proposal.sequence != sequence || self.proposal.is_some_and(|parent| parent != proposal.parent) {
             return Err(ProofError::BrokenChain.into());

@@ -89,7 +89,13 @@ fn a_hold_that_is_accepted_late_or_is_released_early_or_never() {
         let placed = entry(record, "hold", &[Outcome::Held]).clone();
         let content = &placed.submission.content;
         let &Transfer { from: payer, to: payee, amount, .. } = content.lines().next().unwrap().transfer;
-        let release = Release { payer, payee, amount, hold: content.record_ids()[0].unwrap(), labels: HoldLabels::BLANK };
+        let release = Release {
+            payer,
+            payee,
+            amount,
+            hold: content.record_ids()[0].unwrap(),
+            labels: HoldLabels::BLANK,
+        };
         let submission =
             release.submission(content.id.time(), record.blocks[0].block.header.generation.unwrap());
         insert_after(record, &placed, Entry { submission, index: 0, outcomes: vec![Outcome::Released] });

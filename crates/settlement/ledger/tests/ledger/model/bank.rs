@@ -343,7 +343,11 @@ impl Bank {
                 HoldKind::Hold { payer, payee, amount, .. } => {
                     self.end_hold(&id, HoldState::Expired);
                     let (line, version) = &self.placings[&id];
-                    let labels = if *version >= FormatVersion::V5 { HoldLabels::of(line.as_ref()) } else { HoldLabels::BLANK };
+                    let labels = if *version >= FormatVersion::V5 {
+                        HoldLabels::of(line.as_ref())
+                    } else {
+                        HoldLabels::BLANK
+                    };
                     releases.push(Release { payer, payee, amount, hold: id, labels });
                 }
                 HoldKind::Share { account, amount } => {

@@ -376,10 +376,11 @@ impl Model {
             _ if fence.is_some_and(|signed| signed.is_lt()) => Err(Fate::Fenced),
             _ if fence.is_some_and(|signed| signed.is_gt()) => Err(Fate::Unauthorised),
             _ if self.predates_its_key(submission) => Err(Fate::Fenced),
-            Some(fate) => Err(fate),
+            Some(fate) if self.epoch.version < FormatVersion::V5 => Err(fate),
             _ if content.lines().any(|line| self.was_issued_by_another(content, line)) => {
                 Err(Fate::Overtaken)
             }
+            Some(fate) => Err(fate),
             _ if self.refused_tries(content).any(|later| later > born) => Err(Fate::Late),
             _ if terms.after.is_some_and(|after| self.find(after.scope, after.id).is_none()) => {
                 Err(Fate::OutOfOrder)
@@ -577,7 +578,8 @@ impl Model {
         let is_charged = content.name.is_none() && self.epoch.version >= FormatVersion::V5;
         for (line, _) in content.lines().zip(&outcomes).filter(|(_, its)| is_charged && its.is_success()) {
             let (Operation::Join(deal) | Operation::Cancel(deal)) = &line.detail.operation else { continue };
-            let (party, Account { member, frozen, .. }) = (Scope::Account(line.actor()), *self.bank.account(line.actor()));
+            let (party, Account { member, frozen, .. }) =
+                (Scope::Account(line.actor()), *self.bank.account(line.actor()));
             if !known.contains(&deal.id()) && self.has_names(party, member) {
                 self.spent.push((self.header.time.0 / DAY, party, member, frozen));
             }

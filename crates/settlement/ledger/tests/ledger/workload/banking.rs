@@ -82,7 +82,11 @@ impl Workload {
             _ if self.one_in(3) => (Operation::Reject { hold, reason: *b"AC04" }, held),
             taken => (Operation::Accept { hold, held }, taken),
         };
-        let line = HoldLabels::of(bank.placings[&hold].0.as_ref()).line(operation, [payer, payee].map(AccountId), taken);
+        let line = HoldLabels::of(bank.placings[&hold].0.as_ref()).line(
+            operation,
+            [payer, payee].map(AccountId),
+            taken,
+        );
         Some(if self.one_in(6) { self.labelled(line) } else { line })
     }
 
