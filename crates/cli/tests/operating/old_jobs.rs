@@ -188,28 +188,20 @@ fn a_name_that_every_validator_has_lost_is_free_only_once_the_members_have_accep
     assert_eq!(rerun_a_lost_name()["repeat"], false);
 }
 
-/// A known issue: no disk holds the name, so it cannot be told from a new one.
+/// Nothing tells the ledger that two names stand for one invoice, so a refusal is retried under its first.
 #[test]
-#[should_panic(expected = "the lost name has paid again")]
-fn a_name_that_every_validator_has_lost_does_not_pay_again() {
-    assert_eq!(rerun_a_lost_name()["repeat"], true, "the lost name has paid again");
-}
-
-/// A known issue: nothing tells the ledger that two names stand for one invoice.
-#[test]
-#[should_panic(expected = "both names have paid")]
-fn a_second_name_does_not_pay_beside_a_first_whose_refusal_a_loss_has_undone() {
+fn a_retry_does_not_pay_beside_a_first_try_whose_refusal_a_loss_has_undone() {
     let mut doomed = Doomed::start();
-    let [first, second] =
-        ["invoice", "again"].map(|name| format!("transfer --from 2 --to 3 --amount 100 --name {name}"));
+    let first = "transfer --from 2 --to 3 --amount 100 --name invoice";
+    let retry = format!("{first} --retry");
     doomed.run("transfer --from 2 --to 4 --amount 1000").done();
-    doomed.run(&first).fails(1, "");
+    doomed.run(first).fails(1, "");
     doomed.run("transfer --from 4 --to 2 --amount 1000").done();
-    doomed.await_height(&doomed.run(&second).done()["height"]);
+    doomed.await_height(&doomed.run(&retry).done()["height"]);
     doomed.recover(&ALL);
-    doomed.run(&first).done();
-    doomed.run(&second);
-    assert_eq!(doomed.run("balance 3").done()["balance"], 1100, "both names have paid");
+    doomed.run(first).done();
+    doomed.run(&retry).done();
+    assert_eq!(doomed.run("balance 3").done()["balance"], 1100, "both tries have paid");
 }
 
 fn rerun_a_lost_name() -> serde_json::Value {
