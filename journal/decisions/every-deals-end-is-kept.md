@@ -22,5 +22,6 @@ A deal of version 5 that has no record long after its deadline has therefore nev
 A refused accept ends all tries with earlier ids. The library signed anew for 5 s from its own first try, so a second machine with a fast clock made it give up as `expired` while the hold was open. It now goes on until its
 timeout, and then says `unknown`. Dating its own id 5 s ahead would be quicker, but would make it the machine that holds others up.
 
-A payee can give its accept the id of its payer's own submission. The gateway then sent the payer to the payee's account, although its own submission could still settle. While the id's window is
-open, it now does so only for a submission that the asker has signed too. Otherwise the id is pending, and the refusal mentions the other account.
+A payee can give its accept the id of its payer's own submission. The gateway then sent the payer to the payee's account, although its own submission could still settle. The first fix called such an id
+`pending`. An old test showed why that is wrong too: the payer of a settled accept asks the very same question, and its money has gone. So the gateway now answers only from a fresh state, and says both things. The library reports
+that as `unknown` until the id's minute is over. The cause on the wire stays `malformed`, which older clients take at once.

@@ -10,6 +10,10 @@ use crate::{Cause, Refusal};
 
 const TRAILER: &str = "switchyard-refusal-bin";
 
+/// Ends the detail of [`ask_by`] while the asker's own submission under that id is still possible.
+pub const ID_STILL_OPEN: &str =
+    ". If this account has signed a submission under that id too, that one can still settle";
+
 /// The detail of the refusal for an account that asks by the id of a submission which its `owner` has signed.
 pub fn ask_by(owner: impl fmt::Display, height: impl fmt::Display) -> String {
     format!(

@@ -141,7 +141,17 @@ impl Client {
         let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1, queues: false };
         let client = self.for_bulk();
         let ask = |validator| receipt(client.link(validator).clone(), scope, lookup.clone());
-        self.standing(plan.prefer, || client.race(plan, ask, judge_receipts(self.live_witnesses()))).await
+        match self
+            .standing(plan.prefer, || client.race(plan, ask, judge_receipts(self.live_witnesses())))
+            .await
+        {
+            Err(Error::Refused { cause: Cause::Malformed, detail })
+                if detail.ends_with(switchyard_api::ID_STILL_OPEN) =>
+            {
+                Err(Error::Unknown { last: None, detail })
+            }
+            answer => answer,
+        }
     }
 
     /// Proves an old [`Receipt`] or [`LineReceipt`] again, so that it holds under this client's checkpoint, although its signers'

@@ -80,7 +80,8 @@ impl Client {
     /// The status of the submission with this `id`, whose first line has this `actor`: the payer, or the payee who answers a
     /// hold. With [`Proofs::Skipped`] it takes the word of the validator of the actor's member, but never for
     /// [`PaymentStatus::Expired`]. If the blocks that could hold it are pruned, the call fails. For the actor of a later line, or
-    /// the payer of an accept, it fails with an error that names the account to ask by.
+    /// the payer of an accept, it fails with an error that names the account to ask by. That error is [`Error::Unknown`] for as
+    /// long as a submission of that payer could still settle under the id.
     pub async fn payment_status(
         &self,
         actor: AccountId,

@@ -32,7 +32,8 @@ fn an_accept_a_release_and_a_later_line_are_never_called_pending_or_expired() {
         let ask = |command, id: &serde_json::Value| {
             calendar.run(&format!("{command} --from 1 --id {}", id.as_str().unwrap()))
         };
-        ask("outcome", &accept).fails(2, "ask by account 2");
+        // The payee may have copied the id of a payment that can still settle.
+        ask("outcome", &accept).fails(if has_aged { 2 } else { 4 }, "ask by account 2");
         ask("outcome --unproved", &list).fails(2, "ask by account 3");
         for command in ["outcome", "outcome --unproved", "receipt"] {
             assert_eq!(ask(command, &release).json["status"], "released");

@@ -186,7 +186,8 @@ async fn accept_beside(
     timeout: Duration,
 ) -> Result<String, Error> {
     tick_while_idle();
-    let net = Fakes::start(&[]);
+    let version = if show_labels { FormatVersion::V5 } else { FormatVersion::V3 };
+    let net = Fakes::on(crate::ledger::Chain::in_version(version), &[]);
     let (payer, payee, until) = (AccountId(0), AccountId(1), now() + life);
     let transfer = Transfer { from: payer, to: payee, amount: 5, reference: "ORDER-1".into() };
     let action = Action::Lines(vec![Line::new(Operation::Hold { until }, transfer)]);

@@ -33,7 +33,8 @@ pub enum Trace {
     Shared(Height, AccountId),
     /// No block holds it so far.
     Pending,
-    /// As `Pending`. But that block holds another account's answer to a hold of this one, and that may have copied the id.
+    /// That block holds another account's answer to a hold of this one. The asker may mean that answer, or a submission of its own
+    /// whose id has been copied, and which can still settle.
     Copied(Height, AccountId),
     /// Only a search can tell, mostly because its window has passed and the ledger may have forgotten it.
     Old,
@@ -60,7 +61,7 @@ pub async fn outcomes(
         None => context.require_standing(caller, checker).await?,
     }
     let unfound = |trace: &Trace| Finding {
-        pending: matches!(trace, Trace::Pending | Trace::Copied(..)) && fresh.is_some(),
+        pending: *trace == Trace::Pending && fresh.is_some(),
         ..Finding::default()
     };
     let mut reply = OutcomesReply { findings: traces.iter().map(unfound).collect(), finalities: Vec::new() };

@@ -36,7 +36,7 @@ pub async fn receipt(
         Err(_) => {
             // A block that comes after the search may hold it, so the refusal names no later one.
             let fresh = context.fresh_height().await?;
-            locate(fresh).await?.map_err(|detail| Refusal::new(Cause::NotFound, fresh.0, detail))?
+            locate(fresh).await?.map_err(|(cause, detail)| Refusal::new(cause, fresh.0, detail))?
         }
     };
     context.catch_up(height).await?;
@@ -52,24 +52,22 @@ pub async fn receipt(
     proof.receipt(&context.view, caller, known).await.ok_or_else(no_room)
 }
 
-/// The block that holds it in a chain that reaches `needed`, or what to say of its absence.
+/// The block that holds it in a chain that reaches `needed`, or what a fresh state may say of its absence.
 async fn locate(
     turn: &Turn<'_>,
     scope: Scope,
     lookup: Lookup,
     needed: Height,
-) -> Result<Result<Height, String>, Refusal> {
-    const MISSING: &str = "no block holds it so far";
+) -> Result<Result<Height, (Cause, String)>, Refusal> {
+    let missing = || (Cause::NotFound, "no block holds it so far".into());
     if let Lookup::Id(id) = lookup {
         match trace_fully(turn, [(scope, id)].into(), needed).await?[0] {
             Trace::Included(height) => return Ok(Ok(height)),
             Trace::Shared(height, owner) => return Err(ask_by(turn.context, owner, height)),
-            Trace::Pending => return Ok(Err(MISSING.into())),
+            Trace::Pending => return Ok(Err(missing())),
             Trace::Copied(height, other) => {
-                let hint = switchyard_api::ask_by(other, height);
-                return Ok(Err(format!(
-                    "{MISSING} as this account's own, and it can still settle. However, {hint}"
-                )));
+                let detail = switchyard_api::ask_by(other, height) + switchyard_api::ID_STILL_OPEN;
+                return Ok(Err((Cause::Malformed, detail)));
             }
             Trace::Old => {}
         }
@@ -79,7 +77,7 @@ async fn locate(
         Lookup::Name { label, part } => locate_name(context, (scope, label), *part, 0, needed),
         Lookup::Line { label, line } => locate_name(context, (scope, label), 0, *line, needed),
     };
-    Ok(turn.read(Source::Disk, search).await?.ok_or_else(|| MISSING.into()))
+    Ok(turn.read(Source::Disk, search).await?.ok_or_else(missing))
 }
 
 /// The block that holds a `line` of a job, or a `part` of an earlier version's, in a chain that reaches `needed`.

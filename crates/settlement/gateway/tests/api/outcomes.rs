@@ -173,11 +173,23 @@ async fn a_cut_off_validator_does_not_disown_a_payers_id_that_an_accept_has_copi
     assert_eq!(cause(answer), Cause::Behind, "{said}");
 }
 
+/// A payer that asks by the id of a settled accept shows the validator just the same, and must not hear `pending`.
 #[tokio::test]
-async fn a_payment_whose_id_an_accept_has_copied_is_called_pending() {
+async fn a_payer_hears_that_its_submission_can_still_settle_although_an_accept_has_copied_its_id() {
     let (mut validator, own) = with_copied_id().await;
+    let request = ReceiptRequest {
+        scope: Some(receipt_request::Scope::Account(1)),
+        lookup: Some(receipt_request::Lookup::Id(own.content.id.0.to_vec().into())),
+        ..ReceiptRequest::default()
+    };
+    let refusal = validator.run(validator.api().get_receipt(request)).await.unwrap_err();
+    assert!(
+        refusal.message().contains("ask by account 2") && refusal.message().ends_with(ID_STILL_OPEN),
+        "{refusal:?}"
+    );
+    validator.submit(&own).await.unwrap();
     let reply = validator.run(validator.api().get_outcomes(about(&[&own]))).await.unwrap().into_inner();
-    assert!(reply.findings[0].pending, "it is not called pending");
+    assert_eq!(reply.findings[0].height, 3);
 }
 
 #[tokio::test]

@@ -22,6 +22,8 @@ pub struct Bank {
     /// The line that has placed each hold, and the version then.
     pub placings: BTreeMap<HoldId, (Line, FormatVersion)>,
     pub version: FormatVersion,
+    /// The parties that cannot begin a deal in this submission.
+    pub nameless: Vec<AccountId>,
     capacity: Capacity,
     height: Height,
     now: u64,
@@ -45,6 +47,7 @@ impl Bank {
         let (fences, records, forgotten, height, now) = Default::default();
         Self {
             stale: Vec::new(),
+            nameless: Vec::new(),
             placings: BTreeMap::new(),
             version: genesis.format_version(),
             accounts: genesis.accounts.clone(),
@@ -224,6 +227,8 @@ impl Bank {
         unless(until.0 > self.now + 31 * DAY, DeadlineTooFar)?;
         let (signer, is_long) = (*self.account(by), until.0 > self.now + 300 * SECOND);
         let [pooled, own] = [true, false].map(|is_pooled| self.room(signer, is_long, is_pooled, new.len()));
+        let is_deal = |(_, kind): &(_, _)| matches!(kind, HoldKind::Deal { .. });
+        unless(new.iter().any(is_deal) && self.nameless.contains(&by), TooManyHolds)?;
         for &(id, kind) in new {
             let room = pooled.or(own).ok_or(TooManyHolds)?;
             let record = HoldRecord { id, until, placed: self.height, ended: None, room, is_named, kind };

@@ -81,6 +81,8 @@ pub struct Model {
     names: HashMap<(Scope, String), Job>,
     /// Each name that a payer has used: on which day, by whom, at which member, and whether it moved nothing.
     spent: Vec<(u64, Scope, ValidatorId, bool)>,
+    /// Each spare name that has been used, with its day.
+    spares: Vec<(u64, AccountId)>,
     rejoins: HashMap<ValidatorId, u128>,
     new_keys: HashMap<ValidatorId, PublicKey>,
     rests_until: HashMap<(ValidatorId, &'static str), u64>,
@@ -173,6 +175,7 @@ impl Model {
             new_keys,
             rests_until,
             unapproved,
+            spares: Vec::new(),
             turns: Vec::new(),
             refused_tries: Vec::new(),
             issues: Vec::new(),
@@ -571,17 +574,25 @@ impl Model {
         }
     }
 
-    /// The workload never uses up an account's spare names.
     fn run_lines(&mut self, content: &Content) -> Vec<Outcome> {
-        let mut known = Vec::from_iter(self.bank.records.keys().copied());
-        let outcomes = self.bank.execute(content);
+        let (mut known, day) = (Vec::from_iter(self.bank.records.keys().copied()), self.header.time.0 / DAY);
         let is_charged = content.name.is_none() && self.epoch.version >= FormatVersion::V5;
+        let has_no_name = |party: &AccountId| {
+            !self.has_names(Scope::Account(*party), self.bank.accounts[party.0 as usize].member)
+                && self.spares.iter().filter(|its| **its == (day, *party)).count()
+                    >= self.capacity.names.spare.into()
+        };
+        self.bank.nameless =
+            content.lines().map(LineRef::actor).filter(|its| is_charged && has_no_name(its)).collect();
+        let outcomes = self.bank.execute(content);
         for (line, _) in content.lines().zip(&outcomes).filter(|(_, its)| is_charged && its.is_success()) {
             let (Operation::Join(deal) | Operation::Cancel(deal)) = &line.detail.operation else { continue };
             let (party, Account { member, frozen, .. }) =
                 (Scope::Account(line.actor()), *self.bank.account(line.actor()));
-            if !known.contains(&deal.id()) && self.has_names(party, member) {
-                self.spent.push((self.header.time.0 / DAY, party, member, frozen));
+            match () {
+                _ if known.contains(&deal.id()) => {}
+                _ if self.has_names(party, member) => self.spent.push((day, party, member, frozen)),
+                _ => self.spares.push((day, line.actor())),
             }
             known.push(deal.id());
         }
