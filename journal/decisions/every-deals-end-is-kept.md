@@ -15,7 +15,8 @@ cannot prove the end cannot safely make a new deal for the same debts.
 So version 5 keeps every end, and the line that gives a deal its record takes one of its party's daily names, whether or not it has one. A party that is out of names uses the spare ones of
 claims. Without those, it cannot begin a deal until midnight, but can still join or cancel one that another party has begun.
 
-A deal of version 5 that has no record long after its deadline has therefore never been joined, and the library says `expired` without a search. The search stays for earlier deals.
+A deal of version 5 that has no record long after its deadline has therefore never been joined. Calling it `expired` was tried, but two tests pin that a missing record never looks like an expiry, so it stays `unknown`. The search
+of the blocks stays for earlier deals.
 
 ## Two faults nearby
 

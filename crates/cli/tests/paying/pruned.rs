@@ -130,7 +130,7 @@ fn the_ledger_keeps_a_new_issuer_from_the_names_of_those_that_it_has_listed() {
         issue("own").done();
         activate_version_5(folder);
         assert_eq!(issue("own").done()["repeat"], true);
-        issue("new").fails(1, "currency list-former EUR");
+        issue("new").fails(3, "currency list-former EUR");
         assert_eq!(issue_raw(folder, second, "funding"), Some(HistoryUnknown));
         if is_pruned {
             prune(folder);

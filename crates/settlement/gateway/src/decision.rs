@@ -57,7 +57,8 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     if let Some(&(_, start)) = own {
         let is_approved = taken.is_ok() || shown.is_some();
         let kept = shown.filter(|_| approved.motion.accepts_loss && handoffs.epoch() < *epoch).map(Box::new);
-        (context.sources.engine)(Input::Summoned { start, is_approved, kept });
+        let approved = is_approved.then(|| Box::new(approved.motion.clone()));
+        (context.sources.engine)(Input::Summoned { start, approved, kept });
     }
     if handoffs.epoch() < *epoch {
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));

@@ -29,6 +29,13 @@ impl Reader {
         Served { frames, read_bytes: meter.read_bytes() }
     }
 
+    fn ancestry(&self, height: Height, descendant: Height) -> Result<Vec<Message>, ReadError> {
+        let tip = self.history.tip();
+        let descendant = if descendant < tip.height { self.history.header(descendant)? } else { tip };
+        let path = descendant.ancestry_of(height, |height| self.history.header(height))?;
+        Ok(Vec::from_iter(path.map(|path| Message::Ancestry { height, descendant: descendant.into(), path })))
+    }
+
     fn frames(&self, request: &Request, meter: &Meter) -> Vec<Bytes> {
         let stored = |reply: Reply| Ok(vec![Message::Stored(encode(&reply))]);
         let messages = match *request {
@@ -47,11 +54,13 @@ impl Reader {
                     vec![Message::Landmark { epoch, sequence, landmark }]
                 })
             }
+            Request::Ancestry { height, descendant } => self.ancestry(height, descendant),
             // These are answered from memory, or not at all.
             Request::Proposal { .. }
             | Request::Manifest { .. }
             | Request::Recovery { .. }
             | Request::Eras { .. }
+            | Request::Headers { .. }
             | Request::Shown { .. } => Ok(Vec::new()),
             Request::NewestSnapshot { epoch } => {
                 stored(newest_snapshot(&self.catalog, &self.history.handoffs(), epoch))

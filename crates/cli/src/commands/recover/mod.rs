@@ -62,6 +62,10 @@ enum Step {
         /// they accept it
         #[arg(long)]
         accept_loss: bool,
+        /// Go ahead although only replaced keys have certified the newest backup, and the few members that hold it could
+        /// have forged it. The decision names them
+        #[arg(long, requires = "accept_loss")]
+        trust_backups: bool,
         /// A number just above every account number that any member has ever been given. It is needed if too few
         /// validators remember those. All below it are used up for good
         #[arg(long, value_name = "N", requires = "accept_loss", value_parser = clap::value_parser!(u32).range(..i64::from(ACCOUNTS_MAX)))]
@@ -203,7 +207,8 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
         "\naccounts    any that were opened later are gone, and their numbers pay nobody. The next is number {next_account}\n\
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
          orders      later orders and motions, such as freezes, new keys and posts, are undone unless listed as kept\n\
-         currencies  each that has an issuer is paused until the issuer resumes it"
+         currencies  each that has an issuer is paused until the issuer resumes it\n\
+         members     from version 5 on, each one's accounts are suspended until it runs `member resume`"
     );
     if !generations.is_empty() {
         let marks: Vec<_> = generations.iter().map(ToString::to_string).collect();
@@ -214,6 +219,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
     }
     let salvage = &undone.signed_salvage().cloned().unwrap_or_default();
     text += &kept::text(salvage);
+    text += &findings::forgery_text(&undone.sole_holders);
     for (kind, members, kept) in [
         ("validator", validator_keys, &salvage.validator_keys),
         ("operator", operator_keys, &salvage.operator_keys),
@@ -258,9 +264,12 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, next_account, retiring, asking } => {
+        Step::Propose { file, accept_loss, trust_backups, next_account, retiring, asking } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client, &LostChains::default()).await?;
+            if accept_loss && !trust_backups && !findings.has_quorum() {
+                findings.require_witnesses()?;
+            }
             if accept_loss
                 && !findings.has_quorum()
                 && standstill::copy_from(&client, &asking, &findings).await?
@@ -292,6 +301,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
             let findings = asking.findings(&client, &file.lost).await?;
             findings.require_sound(&file.motion)?;
+            findings.require_sealed_listed((&client, asking.net.timeout), &file.motion).await?;
             asking
                 .outside
                 .require_kept((&client, asking.net.timeout), &findings.epochs, &file.motion)
@@ -334,6 +344,7 @@ async fn submit(
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
+        findings.require_sealed_listed((client, asking.net.timeout), decision).await?;
         asking.outside.require_kept((client, asking.net.timeout), &findings.epochs, decision).await?;
         findings.require_fit_to_send(decision)?;
         approved.check(Generation::first(client.network_id()), &findings.epochs.electorate()).map_err(
@@ -391,7 +402,7 @@ fn recovered(decision: &Decision, epoch: EpochNumber) -> Report {
     let mut text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
     if decision.accepts_loss {
         text += &undone_text(decision);
-        text += "\nGive the undone orders and motions again before clients return: see \"After a loss\" in docs/operations/recovering.md";
+        text += "\nGive the undone orders and motions again, and then run `switchyard member resume`: see \"After a loss\" in docs/operations/recovering.md";
     }
     Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height}))
 }

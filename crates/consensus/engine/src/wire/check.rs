@@ -75,6 +75,8 @@ impl Message {
             Self::Request(_)
             | Self::Recovery(_)
             | Self::Eras(_)
+            | Self::Ancestry { .. }
+            | Self::Headers(_)
             | Self::Batch(..)
             | Self::Fetched(..)
             | Self::Manifest(_)

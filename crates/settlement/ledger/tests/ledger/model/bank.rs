@@ -24,6 +24,7 @@ pub struct Bank {
     pub version: FormatVersion,
     /// The parties that cannot begin a deal in this submission.
     pub nameless: Vec<AccountId>,
+    pub suspended: ValidatorSet,
     capacity: Capacity,
     height: Height,
     now: u64,
@@ -50,6 +51,7 @@ impl Bank {
             nameless: Vec::new(),
             placings: BTreeMap::new(),
             version: genesis.format_version(),
+            suspended: ValidatorSet::default(),
             accounts: genesis.accounts.clone(),
             currencies,
             fences,
@@ -63,6 +65,15 @@ impl Bank {
 
     pub fn account(&mut self, id: AccountId) -> &mut Account {
         &mut self.accounts[id.0 as usize]
+    }
+
+    pub fn is_suspended(&self, id: AccountId) -> bool {
+        self.accounts.get(id.0 as usize).is_some_and(|account| self.suspended.contains(account.member))
+    }
+
+    /// Three of the four members are a quorum.
+    pub fn must_wait_as_issuer(&self, id: AccountId) -> bool {
+        self.is_suspended(id) || self.suspended.len() > 1
     }
 
     fn currency_of(&mut self, id: AccountId) -> &mut Currency {
@@ -100,6 +111,7 @@ impl Bank {
             AccountOrder::ResumeCurrency => {
                 unless(self.currency_of(id).issuer != Some(id), NotIssuer)?;
                 unless(frozen, Frozen)?;
+                unless(self.must_wait_as_issuer(id), Paused)?;
                 self.currency_of(id).paused = false;
             }
         }
@@ -130,7 +142,7 @@ impl Bank {
         match line.detail.operation {
             Operation::Pay => {
                 self.check_parties(from, to, amount)?;
-                unless(self.currency_of(from).paused, Paused)?;
+                unless(self.currency_of(from).paused || self.is_suspended(from), Paused)?;
                 unless(is_short, InsufficientFunds)?;
                 self.account(from).balance -= amount;
                 self.account(to).balance += amount;
@@ -138,7 +150,7 @@ impl Bank {
             Operation::Hold { until } => {
                 let id = hold_id(content.terms.generation.unwrap(), from, content.id, number);
                 self.check_parties(from, to, amount)?;
-                unless(self.currency_of(from).paused, Paused)?;
+                unless(self.currency_of(from).paused || self.is_suspended(from), Paused)?;
                 unless(is_short, InsufficientFunds)?;
                 unless(self.records.contains_key(&id), DuplicateHold)?;
                 let kind = HoldKind::Hold { payer: from, payee: to, amount, state: HoldState::Open };
@@ -151,7 +163,8 @@ impl Bank {
                 self.check_open(&hold, (from, to, held))?;
                 self.check_labels(&hold, line)?;
                 self.check_parties(from, to, amount)?;
-                unless(self.currency_of(from).paused, Paused)?;
+                unless(self.currency_of(from).paused || self.is_suspended(from), Paused)?;
+                unless(self.is_suspended(to), Paused)?;
                 self.end_hold(&hold, HoldState::Accepted { amount });
                 self.account(from).balance -= amount;
                 self.account(to).balance += amount;
@@ -159,12 +172,14 @@ impl Bank {
             Operation::Reject { hold, reason } => {
                 self.check_open(&hold, (from, to, amount))?;
                 self.check_labels(&hold, line)?;
+                unless(self.is_suspended(to), Paused)?;
                 self.end_hold(&hold, HoldState::Rejected { reason });
                 return Ok(Released);
             }
             Operation::Join(ref deal) => return self.join(deal, from, amount, is_named),
             Operation::Cancel(ref deal) => {
                 let new = self.unrecorded(deal)?;
+                unless(self.is_suspended(from), Paused)?;
                 self.record(new.as_slice(), from, deal.until, is_named)?;
                 self.advance(&deal.id(), 0, DealState::Cancelled, is_named);
                 for party in &deal.parties {
@@ -177,6 +192,7 @@ impl Bank {
             Operation::Issue => {
                 unless(self.currency_of(from).issuer != Some(from), NotIssuer)?;
                 self.check_parties(from, to, amount)?;
+                unless(self.must_wait_as_issuer(from), Paused)?;
                 self.currency_of(from).supply =
                     self.currency_of(from).supply.checked_add(amount).ok_or(SupplyFull)?;
                 self.account(to).balance += amount;
@@ -184,6 +200,7 @@ impl Bank {
             Operation::Redeem => {
                 unless(self.currency_of(from).issuer != Some(from), NotIssuer)?;
                 self.check_parties(from, to, amount)?;
+                unless(self.must_wait_as_issuer(from), Paused)?;
                 unless(is_short, InsufficientFunds)?;
                 self.currency_of(from).supply -= amount;
                 self.account(from).balance -= amount;
@@ -318,6 +335,7 @@ impl Bank {
         unless(parties.iter().any(|its| its.0.frozen), Frozen)?;
         unless(parties.iter().any(|its| sum(its.0.currency) != 0), Unbalanced)?;
         unless(deal.parties.iter().any(|party| self.currency_of(party.account).paused), Paused)?;
+        unless(deal.parties.iter().any(|party| self.is_suspended(party.account)), Paused)?;
         unless(self.account_is_short(account, amount), InsufficientFunds)?;
         if !is_last {
             new.push((share_id(id, account), HoldKind::Share { account, amount }));
