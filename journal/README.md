@@ -38,6 +38,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An adapter's status asks the network](decisions/an-adapter-s-status-asks-the-network.md)
 - [An archive that nobody has reached since a loss](decisions/an-archive-that-nobody-has-reached.md)
 - [An intake on three threads](decisions/an-intake-on-three-threads.md)
+- [An open hold keeps its labels](decisions/an-open-hold-keeps-its-labels.md)
 - [Catching a censor without letting a liar depose an honest leader](decisions/catching-censors.md). *Superseded in part by [One deadline for a leader](decisions/one-deadline.md).*
 - [Changes without a restart](decisions/changes-without-a-restart.md)
 - [Claiming a name before paying under it](decisions/claiming-a-name.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
@@ -45,6 +46,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Crossing a change of members](decisions/crossing-a-change-of-members.md)
 - [CUBIC on clean links, BBR on lossy ones](decisions/congestion-control.md)
 - [Dealing pieces](decisions/dealing-pieces.md)
+- [Every deal's end is kept](decisions/every-deals-end-is-kept.md)
 - [Every protocol orders one hash chain of proposals](decisions/one-chain-of-proposals.md)
 - [Failing over quickly without making overload worse](decisions/client-failover.md)
 - [Fences that cannot repeat, and keys that return](decisions/fences-and-keys-that-return.md)
@@ -139,6 +141,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The backstop](decisions/the-backstop.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
 - [The directory states each bank's history](decisions/the-directory-states-each-banks-history.md)
+- [The ledger knows the former issuers](decisions/the-ledger-knows-the-former-issuers.md)
 - [The ledger's notes](decisions/the-ledgers-notes.md)
 - [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)
 - [The pace follows queueing](decisions/pacing.md)
@@ -152,6 +155,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What a client can make a validator hold or do](decisions/answering-clients.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
 - [What a message's digest shows](decisions/what-a-digest-shows.md)
+- [What a name cannot do](decisions/what-a-name-cannot-do.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
 - [What an ISO 20022 message asks for](decisions/what-an-iso-message-asks-for.md)
 - [What identifies an ISO 20022 payment](decisions/what-identifies-an-iso-payment.md)
