@@ -8,6 +8,7 @@ use crate::*;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum OrderSubject {
     Seat(ValidatorId),
+    MemberKey(ValidatorId, Role),
     /// With the parts of the record that the order gives.
     Record(ValidatorId, [bool; 4]),
     Freeze(AccountId),
@@ -67,6 +68,18 @@ impl OrderProof {
     pub fn order(&self) -> Option<(ValidatorId, &MemberOrder)> {
         match &self.inclusion.entry.submission.content.action {
             Action::Member { member, order } => self.subject().map(|_| (*member, order)),
+            _ => None,
+        }
+    }
+
+    /// The key that the order gives to a member, from the next epoch on.
+    pub fn member_key(&self) -> Option<(ValidatorId, Role, PublicKey)> {
+        let OrderSubject::MemberKey(member, role) = self.subject()? else { return None };
+        match self.order()?.1 {
+            MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
+                Some((member, role, *key))
+            }
+            MemberOrder::ChangeOperator(its) => Some((member, role, its.motion.key)),
             _ => None,
         }
     }
@@ -143,6 +156,10 @@ fn subject_of(entry: &Entry) -> Option<OrderSubject> {
         MemberOrder::ChangeMembers(its) if its.motion.application().is_none() => {
             Some(OrderSubject::Seat(its.motion.member))
         }
+        MemberOrder::RekeyValidator { .. } | MemberOrder::RekeyValidatorAlone { .. } => {
+            Some(OrderSubject::MemberKey(*member, Role::Validator))
+        }
+        MemberOrder::ChangeOperator(its) => Some(OrderSubject::MemberKey(its.motion.member, Role::Operator)),
         MemberOrder::PostContact(its) => {
             let Contact { peer, api, api_certificates: servers, client_certificates: clients } = &**its;
             let parts = [peer.is_some(), api.is_some(), servers.is_some(), clients.is_some()];

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use switchyard_client::Client;
 use switchyard_types::*;
 
-use super::order::{OrderOptions, Risks};
+use super::order::{OrderOptions, Risks, Storing};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
@@ -35,11 +35,13 @@ enum Step {
         net: NetOptions,
     },
     Approve(ApproveArgs),
-    /// Have an approved motion ordered, as any member. The new key holds from the next epoch, within seconds
+    /// Have an approved motion ordered, as any member. It waits a few seconds for the new key to hold, and stores the checkpoint
     Submit {
         /// Copies of one motion, whose approvals are joined
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
+        #[command(flatten)]
+        storing: Storing,
         #[command(flatten)]
         options: OrderOptions,
     },
@@ -64,9 +66,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             MotionFile::propose(&client, &newest, change, &file).await
         }
         Step::Approve(args) => MotionFile::<OperatorChange>::approve(args),
-        Step::Submit { files, mut options } => {
+        Step::Submit { files, storing, mut options } => {
             let order = MemberOrder::ChangeOperator(Box::new(options.take_motion(&files)?));
-            options.give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await
+            options.storing(storing).give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await
         }
     }
 }

@@ -1,11 +1,12 @@
 //! A member's orders: signed and sent at once, or signed offline and sent from another machine.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use switchyard_client::{Client, Network, read_checkpoint, read_genesis};
 use switchyard_types::*;
 
+use super::checkpoint::Trace;
 use super::{member, operator, switch, upgrade, validator};
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
@@ -36,8 +37,35 @@ enum Step {
         #[command(flatten)]
         risks: Risks,
         #[command(flatten)]
+        storing: Storing,
+        #[command(flatten)]
         net: NetOptions,
     },
+}
+
+/// For orders that change a member's key or seat.
+#[derive(clap::Args, Default)]
+pub struct Storing {
+    /// Where to store the checkpoint that holds a change of a member's key or seat [default: checkpoint.json in --net]
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
+}
+
+/// Runs `carry_out`. If the `order` changes a member's key or seat, it then waits for that, and stores the checkpoint.
+async fn with_trace(
+    (client, net): (&Client, &NetOptions),
+    order: &MemberOrder,
+    path: Option<&Path>,
+    carry_out: impl Future<Output = Result<Report, Failure>>,
+) -> Result<Report, Failure> {
+    let is_change = order.twin().is_some()
+        || matches!(order, MemberOrder::ChangeOperator(_) | MemberOrder::ChangeMembers(_));
+    let trace = is_change.then(|| Trace::reserve(path, net)).transpose()?;
+    let report = carry_out.await?;
+    match trace.zip(report.field("height").as_u64()).filter(|_| report.field("status") == Outcome::Settled.name()) {
+        Some((trace, height)) => Ok(report.followed_by(trace.store(client, Height(height)).await?)),
+        None => Ok(report),
+    }
 }
 
 /// The checks that an order may go ahead without.
@@ -69,9 +97,15 @@ pub struct OrderOptions {
     /// The generation that the approvals of its motion sign, if it submits one.
     #[arg(skip)]
     approved_in: Option<Generation>,
+    #[arg(skip)]
+    storing: Storing,
 }
 
 impl OrderOptions {
+    pub fn storing(self, storing: Storing) -> Self {
+        Self { storing, ..self }
+    }
+
     pub fn genesis(&self) -> Result<Genesis, Failure> {
         Ok(read_genesis(&self.net.net.join(Network::GENESIS_FILE))?)
     }
@@ -150,7 +184,8 @@ impl OrderOptions {
             check(&client, member, &order, risks).await?;
             send(&client, &key, label.clone(), Action::Member { member, order: order.clone() }).await
         };
-        carry_out(&client, label.as_deref(), member, &order, self.net.timeout, attempt).await
+        let carried = carry_out(&client, label.as_deref(), member, &order, self.net.timeout, attempt);
+        with_trace((&client, &self.net), &order, self.storing.checkpoint.as_deref(), carried).await
     }
 }
 
@@ -252,7 +287,7 @@ async fn check(
     }
 }
 
-pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> Result<Report, Failure> {
+pub async fn run(Args { step: Step::Send { file: path, risks, storing, net } }: Args) -> Result<Report, Failure> {
     let client = net.connect()?;
     let file = OrderFile::load(&path, client.network_id())?;
     let (scope, order) = (Scope::Member(file.member), file.order(&path)?);
@@ -268,7 +303,8 @@ pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> 
         check(&client, file.member, &order, risks).await?;
         send_signed(&client, scope, || file.submission_at(client.id_time(), &path)).await
     };
-    carry_out(&client, Some(&file.name), file.member, &order, net.timeout, attempt).await
+    let carried = carry_out(&client, Some(&file.name), file.member, &order, net.timeout, attempt);
+    with_trace((&client, &net), &order, storing.checkpoint.as_deref(), carried).await
 }
 
 /// What has become of an order whose hours have passed. It fails until a block shows that no copy can still be included.

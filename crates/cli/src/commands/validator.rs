@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use switchyard_client::{Client, key_file};
 use switchyard_types::*;
 
-use super::order::{OrderOptions, Risks};
+use super::order::{OrderOptions, Risks, Storing};
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -20,7 +20,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Order {
-    /// Replace the validator's key, from a new epoch on. Then restart the validator with the new key file
+    /// Replace the validator's key, wait for the epoch that lists it, and store the checkpoint. Then restart the validator with the new key file
     Rekey {
         /// The new key, which signs too, to show that it is the member's
         #[arg(long, value_name = "FILE")]
@@ -29,18 +29,20 @@ enum Order {
         #[arg(long)]
         accept_stall: bool,
         #[command(flatten)]
+        storing: Storing,
+        #[command(flatten)]
         options: OrderOptions,
     },
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let Order::Rekey { new_key, accept_stall, options } = args.order;
+    let Order::Rekey { new_key, accept_stall, storing, options } = args.order;
     let key = key_file::read(&new_key)?;
     let make = |network: &_, member| {
         let plain = MemberOrder::rekey_validator(network, member, &key);
         plain.twin().filter(|_| !accept_stall).unwrap_or(plain)
     };
-    options.give_made(make, |_| None, Risks { accept_stall, ..Risks::default() }).await
+    options.storing(storing).give_made(make, |_| None, Risks { accept_stall, ..Risks::default() }).await
 }
 
 /// A validator cannot vote from the epoch that replaces its key until it is restarted with the new one.

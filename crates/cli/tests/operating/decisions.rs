@@ -691,3 +691,41 @@ fn a_loss_that_leaves_out_a_known_key_is_neither_approved_nor_sealed() {
     doomed.run("account freeze 7 --member 3").fails(1, "");
     doomed.run("account freeze 7 --member 3 --key op3.key").done();
 }
+
+/// No validator has the time to note the end of the epoch, and every file `orders` is lost too.
+#[test]
+fn a_new_key_whose_command_has_succeeded_outlasts_the_loss_of_all_that_validators_remember() {
+    let mut doomed = Doomed::start();
+    let key = doomed.run("keygen --out op3.key").done()["public_key"].take();
+    doomed.run(&format!("operator propose motion.json --member 3 --public-key {}", key.as_str().unwrap())).done();
+    approve(&doomed.net.folder, "operator approve motion.json");
+    doomed.run("operator submit motion.json --member 0 --checkpoint nowhere/checkpoint.json").fails(2, "written");
+    assert_eq!(doomed.run("operator submit motion.json --member 0").done()["repeat"], false);
+    doomed.net.processes.kill_all();
+    for (its, file) in ALL.iter().flat_map(|its| [(its, "epochs"), (its, "orders")]) {
+        fs::remove_file(doomed.net.folder.path(format!("validator-{its}/{file}"))).ok();
+    }
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    let proposed = doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
+    assert_eq!(proposed["undone"]["salvage"]["operator_keys"], json!([[3, key]]));
+}
+
+/// The order has its receipt, but no handoff that lists the key is left.
+#[test]
+fn a_loss_keeps_a_key_that_only_the_proof_of_its_order_shows() {
+    let mut doomed = Doomed::start();
+    doomed.run("keygen --out 0.key").done();
+    doomed.run("validator rekey --member 0 --new-key 0.key --checkpoint lost.json").done();
+    await_orders(&doomed.net.folder, 1);
+    doomed.net.processes.kill_all();
+    ALL.iter().for_each(|its| _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/epochs"))));
+    doomed.restore(&[1, 2, 3]);
+    await_stall_from(&doomed.net.folder, &[1, 2, 3], &json!(1));
+    doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
+    approve(&doomed.net.folder, "recover approve decision.json");
+    doomed.run("recover submit decision.json").done();
+    swap_keys(&doomed, 0);
+    doomed.restore(&[0]);
+    await_voters(&doomed);
+}

@@ -9,7 +9,7 @@ use switchyard_types::*;
 use tokio::time::{sleep, timeout};
 
 use super::newcomer::ApplicationFile;
-use crate::commands::order::{OrderOptions, Risks};
+use crate::commands::order::{OrderOptions, Risks, Storing};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
@@ -51,6 +51,8 @@ pub struct SubmitArgs {
     /// Copies of one motion, whose approvals are joined
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    storing: Storing,
     #[command(flatten)]
     options: OrderOptions,
 }
@@ -109,10 +111,10 @@ pub async fn propose(args: ProposeArgs) -> Result<Report, Failure> {
     MotionFile::propose(&client, &newest, motion, &args.file).await
 }
 
-pub async fn submit(SubmitArgs { files, mut options }: SubmitArgs) -> Result<Report, Failure> {
+pub async fn submit(SubmitArgs { files, storing, mut options }: SubmitArgs) -> Result<Report, Failure> {
     let approved = options.take_motion::<MembershipMotion>(&files)?;
     let sender = approved.approvals.first().map(|(member, _)| *member);
-    options.give_made(|_, _| MemberOrder::ChangeMembers(approved.into()), |_| sender, Risks::default()).await
+    options.storing(storing).give_made(|_, _| MemberOrder::ChangeMembers(approved.into()), |_| sender, Risks::default()).await
 }
 
 /// The latest header, once all that waits for the present epoch to end has taken effect.

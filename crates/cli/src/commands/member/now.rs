@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use super::motion::*;
 use super::post::contact_at;
+use crate::commands::checkpoint::Trace;
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
@@ -43,7 +44,11 @@ pub async fn run(Args { admit: name, address, leaving, net }: Args) -> Result<Re
     let client = net.connect()?;
     let test = client.network().genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
     let newest = await_epoch_end(&client).await?;
-    let Some(name) = name else { return carry(&client, test, leaving.motion(&newest), net.timeout).await };
+    let trace = Trace::reserve(None, &net)?;
+    let Some(name) = name else {
+        let report = carry(&client, test, leaving.motion(&newest), net.timeout).await?;
+        return Ok(report.followed_by(trace.store(&client, newest.height.next()).await?));
+    };
     let (member, host, report) = match unfinished_admission(&client, &net.net, &name).await? {
         Some((member, host)) => {
             add_validator(&net.net, client.network(), member, &host)?;
@@ -53,7 +58,7 @@ pub async fn run(Args { admit: name, address, leaving, net }: Args) -> Result<Re
         None => {
             let host = address.map_or_else(|| free_host(&client), Ok)?;
             let (member, report) = admit(&client, &newest, &net.net, (name, &host), net.timeout).await?;
-            (member, host, report)
+            (member, host, report.followed_by(trace.store(&client, newest.height.next()).await?))
         }
     };
     Ok(report.followed_by(start(&client, &net.net, (member, &host), net.timeout).await?))

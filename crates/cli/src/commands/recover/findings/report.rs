@@ -48,6 +48,11 @@ impl Findings {
                 order_text(order)
             );
         }
+        let mut stayers = self.leavers(base);
+        stayers.retain(|its| decision.accepts_loss && !decision.undone.salvage.leavers.contains(its));
+        for Leaver { member, .. } in stayers {
+            text += &format!("\nnot kept    member {member} has retired");
+        }
         if let leavers @ 1.. = decision.undone.salvage.leavers.len() {
             let left = Committee::new(self.signers.committee().size().saturating_sub(leavers).max(1));
             text += &format!(

@@ -25,13 +25,17 @@ impl Findings {
         if keeps { Undone { version, salvage, ..undone } } else { undone }
     }
 
-    fn salvage(&self, base: Frontier) -> Salvage {
+    /// Whether `base` is the block of a loss that an honest validator has sealed.
+    fn adopts(&self, base: Frontier) -> bool {
         let sealers = self.those(|view| {
             view.engine.frontier.round.is_decided() && view.engine.frontier.block == base.block
         });
-        let adopts_base = sealers.len() > self.liars()
-            && self.sealed_losses().iter().any(|loss| loss.version >= Some(FormatVersion::V4));
-        let mut salvage = Salvage { adopts_base, ..Salvage::default() };
+        sealers.len() > self.liars()
+            && self.sealed_losses().iter().any(|loss| loss.version >= Some(FormatVersion::V4))
+    }
+
+    fn salvage(&self, base: Frontier) -> Salvage {
+        let mut salvage = Salvage { adopts_base: self.adopts(base), ..Salvage::default() };
         self.keep_seats_of(self.newest_lost().unwrap_or(&self.epochs), base, &mut salvage);
         let room = |salvage: &Salvage| SALVAGE_BYTES_MAX.saturating_sub(encode(salvage).len());
         salvage.orders = kept::fit(&self.lost_orders(), room(&salvage));
@@ -69,16 +73,7 @@ impl Findings {
         if self.certified.pending_switch.as_ref().is_some_and(|switch| switch.model > self.signers.model) {
             return;
         }
-        let sealed = self.epoch_begun_by(base).filter(|_| salvage.adopts_base);
-        let mut leavers = sealed.as_ref().unwrap_or(&self.epochs.current().config).leavers();
-        let (retired, pending) = (lost.current().committee().retired(), lost.current().config.leavers());
-        let retired = retired.iter().map(|member| Leaver { member, successor: self.successor_of(member) });
-        for leaver in retired.chain(pending).chain(self.leavers_waiting_on(lost)) {
-            if members.has(leaver.member) && leavers.iter().all(|its| its.member != leaver.member) {
-                leavers.push(leaver);
-            }
-        }
-        salvage.leavers = self.leavers_spared(leavers, voters, model);
+        salvage.leavers = self.leavers_spared(self.leavers(base), voters, model);
     }
 
     /// The keys that the `newest` of the lost chains has given, and those that it has missed and an honest member knows.
@@ -89,7 +84,28 @@ impl Findings {
                 keys.entry(member).or_insert(key);
             }
         }
+        keys.extend(self.keys_waiting(role));
         keys.into_iter().collect()
+    }
+
+    /// Those whose orders have receipts, but came too late for the last handoff that anybody remembers.
+    pub(super) fn keys_waiting(&self, role: Role) -> impl Iterator<Item = (ValidatorId, PublicKey)> {
+        let keys = self.orders_waiting().filter_map(OrderProof::member_key);
+        let keys = keys.filter(move |(member, its, _)| *its == role && self.signers.committee().has(*member));
+        keys.map(|(member, _, key)| (member, key))
+    }
+
+    fn orders_waiting(&self) -> impl Iterator<Item = &OrderProof> {
+        let lost = self.newest_lost().unwrap_or(&self.epochs);
+        self.later_steps().filter_map(move |step| {
+            let Step::Order(proof) = step else { return None };
+            // If more validators than can lie hold a proof, it may be of a generation whose handoff is forgotten.
+            let is_waiting = match proof.place_on(lost.network(), lost.handoffs()) {
+                GenerationPlace::Current => proof.header()?.epoch >= lost.current().epoch,
+                place => place == GenerationPlace::Unknown,
+            };
+            is_waiting.then_some(&**proof)
+        })
     }
 
     /// The lost chains that the `newest` has not overtaken, and that the checkpoint or more validators than can lie show.
@@ -100,15 +116,26 @@ impl Findings {
         })
     }
 
-    /// Those whose retirements have receipts, but came too late for the last handoff of the `lost` chain.
-    fn leavers_waiting_on(&self, lost: &EpochChain) -> impl Iterator<Item = Leaver> {
-        self.later_steps().filter_map(move |step| {
-            let Step::Order(proof) = step else { return None };
-            let OrderSubject::Seat(member) = proof.subject()? else { return None };
-            let is_waiting = proof.header()?.epoch >= lost.current().epoch
-                && proof.place_on(lost.network(), lost.handoffs()) == GenerationPlace::Current;
-            is_waiting.then(|| Leaver { member, successor: self.successor_of(member) })
-        })
+    /// All the members of the certified chain who have left since, or were about to, in the order in which they retire again.
+    pub(super) fn leavers(&self, base: Frontier) -> Vec<Leaver> {
+        let lost = self.newest_lost().unwrap_or(&self.epochs);
+        let leaver = |member| Leaver { member, successor: self.successor_of(member) };
+        let sealed = self.epoch_begun_by(base).filter(|_| self.adopts(base));
+        let mut leavers = sealed.as_ref().unwrap_or(&self.epochs.current().config).leavers();
+        let known = [lost].into_iter().chain(self.rivals_of(lost)).map(|its| &its.current().config);
+        let known = known.flat_map(|its| {
+            Vec::from_iter(its.committee().retired().iter().map(leaver).chain(its.leavers()))
+        });
+        let waiting = self.orders_waiting().filter_map(|proof| match proof.subject()? {
+            OrderSubject::Seat(member) => Some(leaver(member)),
+            _ => None,
+        });
+        for leaver in known.chain(waiting) {
+            if self.signers.committee().has(leaver.member) && leavers.iter().all(|its| its.member != leaver.member) {
+                leavers.push(leaver);
+            }
+        }
+        leavers
     }
 
     /// The `leavers` without whom the `voters` stay a quorum. Two members stay, since one alone could admit no other.

@@ -545,10 +545,15 @@ fn a_loss_keeps_a_retirement_that_was_waiting_for_its_epoch_to_end() {
     assert_eq!(salvage_before_the_handoff_of(order).leavers, [Leaver { member, successor }]);
 }
 
-/// A known issue. Only handoffs prove members' keys to the drafter.
 #[test]
-#[should_panic(expected = "the new key is undone")]
-fn known_bug_a_loss_undoes_an_operator_key_that_was_waiting_for_its_epoch_to_end() {
+fn a_loss_keeps_a_validator_key_that_was_waiting_for_its_epoch_to_end() {
+    let (member, key) = (ValidatorId(0), SecretKey::from_seed(&[9; 32]));
+    let order = MemberOrder::rekey_validator(&Digest::ZERO, member, &key);
+    assert_eq!(salvage_before_the_handoff_of(order).validator_keys, [(member, key.public_key())]);
+}
+
+#[test]
+fn a_loss_keeps_an_operator_key_that_was_waiting_for_its_epoch_to_end() {
     let (member, key) = (ValidatorId(3), SecretKey::from_seed(&[9; 32]).public_key());
     let motion = OperatorChange { number: 0, member, key };
     let order = MemberOrder::ChangeOperator(Approved { motion, approvals: Vec::new() }.into());

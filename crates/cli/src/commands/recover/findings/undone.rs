@@ -43,13 +43,11 @@ impl Findings {
             known.difference(&passed(&self.epochs)).copied().chain(superseded).collect();
         let protocol = (self.certified.next_epoch.as_ref())
             .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
-        let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
+        let replaced = |role| {
             let differs = |member: &ValidatorId| {
-                self.lost.iter().any(|lost| {
-                    keys(lost)
-                        .get(member.index())
-                        .is_some_and(|key| *key != keys(&self.epochs)[member.index()])
-                })
+                let kept = self.epochs.keys(role)[member.index()];
+                self.lost.iter().any(|lost| lost.keys(role).get(member.index()).is_some_and(|key| *key != kept))
+                    || self.keys_waiting(role).any(|(its, _)| its == *member)
             };
             committee.validators().filter(differs).collect()
         };
@@ -82,8 +80,8 @@ impl Findings {
             protocol: furthest
                 .filter(|lost| lost.current().config.protocol != protocol)
                 .map(|_| protocol.into()),
-            validator_keys: replaced(|epochs| &epochs.current().keys),
-            operator_keys: replaced(EpochChain::operators),
+            validator_keys: replaced(Role::Validator),
+            operator_keys: replaced(Role::Operator),
             switch: self.certified.pending_switch.clone(),
             version: (self.lost.iter().filter_map(|lost| lost.version_beyond(&self.epochs, &base)))
                 .chain(sealed.iter().filter_map(|loss| loss.version))
