@@ -147,14 +147,16 @@ impl Client {
             return self.send_decision(validator, request).await;
         };
         // The other half of a request is for the decision.
+        let mut answer = Ok(());
         for page in handoffs.chunks((REQUEST_BYTES_MAX / 2 / largest).max(1)) {
             let request = RecoverRequest { handoffs: encode(&page).into(), ..request.clone() };
-            match self.send_decision(validator, request).await {
-                Err(Error::Refused { cause: Cause::Behind, .. }) => {}
-                answer => return answer,
-            }
+            answer = match self.send_decision(validator, request).await {
+                Err(Error::Refused { cause: Cause::Behind, .. }) => Ok(()),
+                Err(error @ Error::Unavailable { .. }) => return Err(error),
+                answer => answer,
+            };
         }
-        Ok(())
+        answer
     }
 
     async fn send_decision(&self, validator: ValidatorId, request: RecoverRequest) -> Result<(), Error> {

@@ -147,22 +147,40 @@ impl<M: Approvable> Approved<M> {
 }
 
 impl Approved<Decision> {
-    /// Those of the members' keys in the `kept` chain must be a quorum. So that their thieves cannot decide, `later` approvals
-    /// by more members than can lie must add each later set of keys that is known.
+    /// A quorum of each set of members must approve with the newest operator keys that are known, since thieves may hold the
+    /// others. The `later` approvals are by further keys, for those who know other chains.
     pub fn verify(
         &self,
         kept: &EpochChain,
         knowledge: &Knowledge,
         later: &[(ValidatorId, Signature)],
-    ) -> Result<Verified<Decision>, String> {
-        let approvals = [&self.approvals[..], later].concat();
-        if !knowledge.lost().iter().all(|lost| lost.has_honest_approver(&self.motion, &approvals)) {
-            return Err(
-                "its approvers' operator keys have been replaced, and too few later keys approve it".into()
-            );
+    ) -> Result<Verified<Decision>, ProofError> {
+        let (approvals, mut newest) = ([&self.approvals[..], later].concat(), knowledge.lost());
+        if newest.is_empty() {
+            newest.push(kept);
         }
-        let verified = self.clone().into_verified(Generation::first(kept.network()), &kept.electorate());
-        verified.map_err(|error| error.to_string())
+        for chain in newest {
+            let electorate = self.motion.electorate_on(kept, chain);
+            let approvers = electorate.approvers(&self.motion, Generation::first(kept.network()), &approvals);
+            let (found, needed) = electorate.count(Vec::from_iter(approvers.iter()).into_iter());
+            if found < needed {
+                return Err(ProofError::TooFewSigners { found, needed });
+            }
+        }
+        Ok(Verified::new(self.motion.clone()))
+    }
+}
+
+impl Decision {
+    /// The members of the `kept` chain and of each set that it undoes, with their operator keys on the `newest` chain.
+    pub fn electorate_on(&self, kept: &EpochChain, newest: &EpochChain) -> Electorate {
+        let mut electorate = self.electorate(&kept.electorate());
+        for (member, key) in newest.keys_beyond(kept, Role::Operator) {
+            electorate.keys[member.index()] = key;
+        }
+        let newcomers = electorate.keys.iter_mut().zip(newest.operators()).skip(kept.operators().len());
+        newcomers.filter(|(_, newer)| **newer != Account::RETIRED.key).for_each(|(key, newer)| *key = *newer);
+        electorate
     }
 }
 

@@ -23,9 +23,36 @@ impl fmt::Display for Role {
 }
 
 impl EpochChain {
-    /// Whether more members than can lie vouch for a `recovery` of `theirs`, with keys that are still theirs here. So
-    /// retired keys take nobody back, unless the members' `decision` shows that they have gone back to those keys themselves.
-    pub(crate) fn is_vouched_for(
+    /// Whether the present keys have gone over to `theirs`, which holds a recovery that this chain has missed. A handoff must
+    /// show that: the seals of a decision may be those of one process that was cut off, of liars and of thieves.
+    pub(crate) fn is_confirmed_by(&self, theirs: &Self) -> bool {
+        // The present keys have then sealed the first handoff that this chain lacks, and it would follow that anyway.
+        if theirs.has_every_era_of(self) {
+            return true;
+        }
+        // Present keys have also sealed the handoffs that this chain has given up, and those hand nothing on.
+        let supersedes_own = |recovery: &&Handoff| {
+            let so_far = theirs.before(recovery.header.epoch.next());
+            self.newest_recovery().is_none_or(|own| so_far.handoffs().has_passed(own))
+        };
+        let first = self.missed_recoveries(theirs).find(supersedes_own);
+        let Some(first) = first.or_else(|| self.missed_recoveries(theirs).next_back()) else { return false };
+        let confirms = |Handoff { header, certificate }: &Handoff| {
+            let signers = theirs.signers(header.epoch).expect("it was checked");
+            let sealers = certificate.signatures.iter().map(|(sealer, _)| *sealer);
+            let unretired = sealers.filter(|its| !self.has_retired_key(*its, &signers.keys[its.index()]));
+            unretired.count() >= signers.quorum() && self.has_honest_sealer(theirs, header.epoch, certificate)
+        };
+        theirs.handoffs().after(first.header.epoch).iter().any(confirms)
+    }
+
+    fn has_retired_key(&self, member: ValidatorId, key: &PublicKey) -> bool {
+        self.current().key_of(member) != Ok(key) && self.has_listed(member, key)
+    }
+
+    /// Whether more members than can lie have consented to a `recovery` of `theirs`, with keys that are still theirs here: by
+    /// their seals, or by their approvals of the `decision`. That does not show that they have gone on with it.
+    pub(crate) fn has_consented_to(
         &self,
         theirs: &Self,
         recovery: &Handoff,
@@ -101,7 +128,7 @@ impl EpochChain {
     /// may part a chain from a checkpoint.
     pub fn discredits(&self, theirs: &Self, height: Height, decision: Option<&Approved<Decision>>) -> bool {
         if self.has_missed_a_recovery_of(theirs) {
-            return self.precedence(theirs, decision) == Precedence::Own;
+            return self.precedence_by_consent(theirs, decision) == Precedence::Own;
         }
         let before_recovery = theirs.missed_recoveries(self).next().map(|its| self.before(its.header.epoch));
         theirs.last_kept_by(before_recovery.as_ref().unwrap_or(self), height, None).is_some()

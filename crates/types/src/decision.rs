@@ -86,7 +86,7 @@ pub struct Undone {
     /// One of those chains has come to a crash epoch, in which a majority could go on. So it takes
     /// [an exit quorum](Committee::exit_quorum) to go back into a Byzantine epoch.
     pub crash_epoch: bool,
-    /// The members whose keys lost blocks have replaced. The old keys seal and approve the decision.
+    /// The members whose keys lost blocks have replaced. The old keys seal the decision.
     pub validator_keys: Vec<ValidatorId>,
     pub operator_keys: Vec<ValidatorId>,
     /// A switch has left it, and it runs again.
@@ -103,12 +103,20 @@ pub struct Undone {
     /// What is not taken back. It counts, and has bytes, only with a `version` from 4 on.
     #[serde(default, skip_serializing_if = "Salvage::is_empty")]
     pub salvage: Salvage,
+    /// These leavers have their seats again. It counts, and has bytes, only with a `version` from 5 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_seats: Vec<ValidatorId>,
 }
 
 impl Undone {
     /// The salvage, if approvals sign it.
     pub fn signed_salvage(&self) -> Option<&Salvage> {
         (self.version >= Some(FormatVersion::V4)).then_some(&self.salvage)
+    }
+
+    /// The kept seats, if approvals sign them.
+    pub fn signed_seats(&self) -> Option<&Vec<ValidatorId>> {
+        (self.version >= Some(FormatVersion::V5)).then_some(&self.kept_seats)
     }
 }
 
@@ -117,7 +125,8 @@ impl BorshSerialize for Undone {
         let numbers = (self.next_account, self.next_member, &self.generations, self.crash_epoch);
         let epoch = (&self.validator_keys, &self.operator_keys, &self.protocol, &self.switch, self.version);
         BorshSerialize::serialize(&(numbers, epoch, &self.member_sets, &self.newcomers), writer)?;
-        write_if(&self.signed_salvage(), writer)
+        write_if(&self.signed_salvage(), writer)?;
+        write_if(&self.signed_seats(), writer)
     }
 }
 
@@ -129,6 +138,7 @@ impl BorshDeserialize for Undone {
             BorshDeserialize::deserialize_reader(reader)?;
         let (member_sets, newcomers) = BorshDeserialize::deserialize_reader(reader)?;
         let salvage = read_if(version >= Some(FormatVersion::V4), reader)?.unwrap_or_default();
+        let kept_seats = read_if(version >= Some(FormatVersion::V5), reader)?.unwrap_or_default();
         Ok(Self {
             next_account,
             next_member,
@@ -142,6 +152,7 @@ impl BorshDeserialize for Undone {
             member_sets,
             newcomers,
             salvage,
+            kept_seats,
         })
     }
 }

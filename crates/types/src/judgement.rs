@@ -17,6 +17,8 @@ pub enum Objection {
     OtherMembers,
     #[error("it would bring back a replaced {role} key of member {member}")]
     ReplacedKey { role: Role, member: ValidatorId },
+    #[error("it would give member {member} its seat back without saying so")]
+    Leaver { member: ValidatorId },
     #[error("a validator holds a higher certificate, for block {height}")]
     HigherCertificate { height: Height },
     #[error("its proposal does not lead to the block that it names")]
@@ -87,7 +89,15 @@ impl Decision {
             return Err(Objection::Behind);
         }
         lost.iter().try_for_each(|lost| self.cover(lost, knowledge.held))?;
+        let pending = knowledge.held.current().config.leavers();
+        self.cover_leavers(pending.into_iter().map(|its| its.member), knowledge.held)?;
         knowledge.progress.as_ref().map_or(Ok(()), |progress| self.keep(progress))
+    }
+
+    /// Whether `chain`, which goes no further than the decision's epoch, has the keys and the recoveries that it names.
+    pub fn builds_on(&self, chain: &EpochChain) -> bool {
+        chain.signers(self.epoch).is_ok_and(|signers| signers.keys[..] == self.validators[..])
+            && chain.handoffs().generations_passed().eq(self.follows.iter().copied())
     }
 
     /// Whether its approvers have also approved all that an `earlier` loss under its base does.
@@ -117,7 +127,33 @@ impl Decision {
         // The base may be a handoff whose certificate only the lost chain has.
         let by_base = lost.handoffs().iter().find(|its| its.header.hash() == base.block);
         let by_base = by_base.map(|its| lost.before(its.header.epoch.next()));
-        undone.cover_keys(lost, by_base.as_ref().unwrap_or(held))
+        let kept = by_base.as_ref().unwrap_or(held);
+        undone.cover_keys(lost, kept)?;
+        let Epoch { config: later, .. } = lost.current();
+        let pending = later.leavers().into_iter().map(|its| its.member);
+        self.cover_leavers(later.committee().retired().iter().chain(pending), kept)
+    }
+
+    /// From version 5 on, each of the `leavers` that has a seat on the `kept` chain retires again, or is named as staying.
+    fn cover_leavers(
+        &self,
+        mut leavers: impl Iterator<Item = ValidatorId>,
+        kept: &EpochChain,
+    ) -> Result<(), Objection> {
+        let (kept, undone) = (&kept.current().config, &self.undone);
+        if undone.version.max(Some(kept.version)) < Some(FormatVersion::V5) {
+            return Ok(());
+        }
+        let (retiring, staying) = match self.loss() {
+            Some(loss) => (loss.salvage.leavers, undone.signed_seats().map_or(&[][..], |its| its)),
+            None => (kept.leavers(), &[][..]),
+        };
+        let is_back = |member: &ValidatorId| {
+            kept.committee().has(*member)
+                && !staying.contains(member)
+                && retiring.iter().all(|its| its.member != *member)
+        };
+        leavers.find(is_back).map_or(Ok(()), |member| Err(Objection::Leaver { member }))
     }
 
     fn keep(&self, Progress { epoch, certified, base: found }: &Progress) -> Result<(), Objection> {
@@ -145,7 +181,7 @@ impl Undone {
     fn cover_keys(&self, lost: &EpochChain, kept: &EpochChain) -> Result<(), Objection> {
         let version = self.version.max(Some(kept.current().version));
         for (role, listed, may_undo) in [
-            (Role::Validator, &self.validator_keys, true),
+            (Role::Validator, &self.validator_keys, version < Some(FormatVersion::V5)),
             (Role::Operator, &self.operator_keys, version < Some(FormatVersion::V4)),
         ] {
             let salvaged = self.signed_salvage().map_or(&[][..], |its| its.keys(role));

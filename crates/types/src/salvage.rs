@@ -11,6 +11,8 @@ use crate::*;
 const LAST_LOSS: u16 = 4;
 /// The epoch's extension that holds the [`Leaver`]s who have yet to lose their seats again.
 const LEAVERS: u16 = 6;
+/// The epoch's extension, with no bytes, which says that a loss [awaits its confirmation](EpochConfig::awaits_confirmation).
+const AWAITS_CONFIRMATION: u16 = 16;
 
 /// An order whose effect lasts until its member gives another on the same subject.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -83,6 +85,10 @@ impl EpochConfig {
             }
         }
         self.set_leavers(leavers.clone());
+        // Such a loss names its version. A block that only activates version 5 is made as release 0.8.0 makes it.
+        if loss.version >= Some(FormatVersion::V5) && !(validator_keys.is_empty() && leavers.is_empty()) {
+            self.extensions.set(AWAITS_CONFIRMATION, Vec::new());
+        }
     }
 
     /// The block of the last loss that has led into version 4 or a later one.
@@ -93,6 +99,26 @@ impl EpochConfig {
     /// The members whose retirement a loss has undone, and who still have their seats.
     pub fn leavers(&self) -> Vec<Leaver> {
         self.extensions.get(LEAVERS).and_then(|bytes| borsh::from_slice(bytes).ok()).unwrap_or_default()
+    }
+
+    /// Retired keys have sealed a loss, and prove nothing to a checker that knows better. So once the last leaver has gone, one
+    /// more epoch ends by itself, in a handoff that only the present keys seal.
+    pub fn awaits_confirmation(&self) -> bool {
+        self.extensions.get(AWAITS_CONFIRMATION).is_some()
+    }
+
+    /// Whether a loss has yet to retire a member or to be confirmed. Payments and orders wait for that.
+    pub fn is_completing_a_loss(&self) -> bool {
+        self.awaits_confirmation() || !self.leavers().is_empty()
+    }
+
+    /// For the configuration that follows `ended` by an ordinary proposal. If that handoff confirms a loss, it begins an era, so
+    /// that every checkpoint and every source keeps it.
+    pub fn confirm_loss(&mut self, ended: &Self, parent: &Digest) {
+        if ended.awaits_confirmation() && ended.leavers().is_empty() {
+            self.extensions.remove(AWAITS_CONFIRMATION);
+            self.begin_era(parent);
+        }
     }
 
     /// The caller retires it.

@@ -96,13 +96,28 @@ impl EpochChain {
             && !self.handoffs().recoveries().all(|own| theirs.holds(own))
     }
 
-    /// `decision` is the one that a holder of `theirs` shows for its newest recovery.
+    /// `decision` is the one that a holder of `theirs` shows for its newest recovery. It counts only before version 5, when a
+    /// loss could go back to replaced keys for good.
     pub fn precedence(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
-        match self.missed_recoveries(theirs).next_back() {
-            Some(recovery) if self.is_vouched_for(theirs, recovery, decision) => {
-                if theirs.has_missed_a_recovery_of(self) { Precedence::Open } else { Precedence::Theirs }
-            }
-            _ => Precedence::Own,
+        match self.current().version < FormatVersion::V5 {
+            true => self.precedence_by_consent(theirs, decision),
+            false => self.precedence_if(theirs, |_| self.is_confirmed_by(theirs)),
+        }
+    }
+
+    /// The same for those who carry a recovery out, and so cannot wait for it to be confirmed: a validator whose own disk holds
+    /// `theirs`, and the members' commands.
+    pub fn precedence_by_consent(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
+        self.precedence_if(theirs, |recovery| {
+            self.is_confirmed_by(theirs) || self.has_consented_to(theirs, recovery, decision)
+        })
+    }
+
+    fn precedence_if(&self, theirs: &Self, is_believed: impl FnOnce(&Handoff) -> bool) -> Precedence {
+        match self.missed_recoveries(theirs).next_back().is_some_and(is_believed) {
+            true if theirs.has_missed_a_recovery_of(self) => Precedence::Open,
+            true => Precedence::Theirs,
+            false => Precedence::Own,
         }
     }
 
@@ -117,9 +132,10 @@ impl EpochChain {
         theirs.has_era(self.current().era()) || self.precedence(theirs, decision) != Precedence::Own
     }
 
-    /// Whether `theirs` knows all that this chain does, or has given the rest up.
+    /// Whether `theirs` knows all that this chain does, or has given the rest up [by consent](Self::precedence_by_consent).
     pub fn is_overtaken_by(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> bool {
-        theirs.has_era(self.current().era()) || self.gives_way_to(theirs, decision)
+        theirs.has_era(self.current().era())
+            || self.precedence_by_consent(theirs, decision) == Precedence::Theirs
     }
 
     /// Whether a decision on `base`, which is of the chain `kept`, would [give up a crash epoch](Undone::crash_epoch)

@@ -78,7 +78,8 @@ impl Trace {
                 );
                 return Err(Failure::unknown("unknown", message).with("height", height));
             }
-            let (hasty, next) = (client.with_timeout(POLL_INTERVAL * 10), client.epochs().current().epoch.next());
+            let (hasty, next) =
+                (client.with_timeout(POLL_INTERVAL * 10), client.epochs().current().epoch.next());
             if hasty.epoch(next).await.is_err() {
                 sleep(POLL_INTERVAL).await;
             }

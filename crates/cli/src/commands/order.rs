@@ -62,7 +62,10 @@ async fn with_trace(
         || matches!(order, MemberOrder::ChangeOperator(_) | MemberOrder::ChangeMembers(_));
     let trace = is_change.then(|| Trace::reserve(path, net)).transpose()?;
     let report = carry_out.await?;
-    match trace.zip(report.field("height").as_u64()).filter(|_| report.field("status") == Outcome::Settled.name()) {
+    match trace
+        .zip(report.field("height").as_u64())
+        .filter(|_| report.field("status") == Outcome::Settled.name())
+    {
         Some((trace, height)) => Ok(report.followed_by(trace.store(client, Height(height)).await?)),
         None => Ok(report),
     }
@@ -287,7 +290,9 @@ async fn check(
     }
 }
 
-pub async fn run(Args { step: Step::Send { file: path, risks, storing, net } }: Args) -> Result<Report, Failure> {
+pub async fn run(
+    Args { step: Step::Send { file: path, risks, storing, net } }: Args,
+) -> Result<Report, Failure> {
     let client = net.connect()?;
     let file = OrderFile::load(&path, client.network_id())?;
     let (scope, order) = (Scope::Member(file.member), file.order(&path)?);

@@ -10,7 +10,7 @@ use crate::failure::Failure;
 pub struct LostChains {
     /// The encoded handoffs of each chain, in hexadecimal.
     handoffs: Vec<String>,
-    /// By the operator keys of those chains. They show that the decision is not the work of the keys that those replaced.
+    /// By operator keys of those chains that the file does not list as the members' own.
     pub approvals: Vec<(ValidatorId, Signature)>,
 }
 
@@ -37,7 +37,7 @@ impl LostChains {
         })
     }
 
-    /// The member that has this operator `key` on one of the chains.
+    /// The member that has this operator `key` on one of the chains, unless another has overtaken that one.
     pub fn holder_of(&self, key: PublicKey, genesis: &Genesis) -> Result<Option<ValidatorId>, Failure> {
         let holder = |chain: &EpochChain| {
             chain
@@ -46,7 +46,11 @@ impl LostChains {
                 .validators()
                 .find(|its| chain.operators().get(its.index()) == Some(&key))
         };
-        Ok(self.check(genesis)?.iter().find_map(holder))
+        let chains = self.check(genesis)?;
+        let Some(held) = chains.last() else { return Ok(None) };
+        let knowledge = Knowledge { held, carried_out: None, known: chains.iter().collect(), progress: None };
+        let lost = knowledge.lost();
+        Ok(if lost.is_empty() { holder(held) } else { lost.into_iter().find_map(holder) })
     }
 
     pub fn add(&mut self, approval: (ValidatorId, Signature)) {

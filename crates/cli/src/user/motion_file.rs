@@ -85,14 +85,14 @@ impl<M: Business> MotionFile<M> {
     ) -> Result<Report, Failure> {
         operators_after(client, newest).await?;
         let epochs = client.epochs();
-        Self::draft(client, motion, (epochs.generation(), &epochs), LostChains::default(), path)
+        Self::draft(client, motion, (epochs.generation(), epochs.electorate()), LostChains::default(), path)
     }
 
-    /// Writes a file without approvals, for the newest members of these epochs in this generation.
+    /// Writes a file without approvals, for these `members` in this generation.
     pub fn draft(
         client: &Client,
         motion: M,
-        (generation, epochs): (Generation, &EpochChain),
+        (generation, members): (Generation, Electorate),
         lost: LostChains,
         path: &Path,
     ) -> Result<Report, Failure> {
@@ -100,8 +100,9 @@ impl<M: Business> MotionFile<M> {
             return Err(Failure::file(path, "it exists, and may hold approvals: name a new file"));
         }
         let genesis = &client.network().genesis;
-        let retired = epochs.current().committee().retired().iter().collect();
-        let operators = Some(epochs.operators().to_vec()).filter(|keys| *keys != genesis.operators());
+        let numbers = (0..members.keys.len() as u16).map(ValidatorId);
+        let retired = numbers.filter(|its| members.key_of(*its).is_none()).collect();
+        let operators = Some(members.keys).filter(|keys| *keys != genesis.operators());
         let (network, generation) = (*client.network_id(), Some(generation));
         let file = Self { network, generation, motion, approvals: BTreeMap::new(), operators, retired, lost };
         file.write(path)?;

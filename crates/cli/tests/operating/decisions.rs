@@ -29,13 +29,17 @@ fn the_drafter_waits_for_a_slow_survivor() {
 
 /// Members 1 and 2 replace their operator keys, and every validator is then stopped.
 fn after_two_new_operator_keys() -> Doomed {
-    let (mut doomed, mut signers) = (Doomed::start(), ALL.map(|member| format!("--member {member}")));
+    after_two_new_operator_keys_of(Doomed::start())
+}
+
+fn after_two_new_operator_keys_of(mut doomed: Doomed) -> Doomed {
+    let mut signers = ALL.map(|member| format!("--member {member}"));
     for member in [1, 2] {
         let key = doomed.run(&format!("keygen --out {member}.key")).done()["public_key"].clone();
         let (file, key) = (format!("{member}.json"), key.as_str().unwrap());
         doomed.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
         signers.iter().for_each(|signer| _ = doomed.run(&format!("operator approve {file} {signer}")).done());
-        doomed.run(&format!("operator submit {file} --member 0")).done();
+        doomed.run(&format!("operator submit {file} --member 0 --checkpoint stored.json")).done();
         doomed.net.folder.await_status(|status| number(&status["epoch"]) > member as u64);
         signers[member] = format!("--key {member}.key");
     }
@@ -59,39 +63,61 @@ fn approved_in(folder: &Folder, file: &str) -> Approved<Decision> {
     Approved { motion: serde_json::from_value(file["motion"].clone()).unwrap(), approvals }
 }
 
+pub fn in_version_4() -> Doomed {
+    Doomed::of(Net::in_version(FormatVersion::V4, 4, 1000))
+}
+
+fn approve_with(doomed: &Doomed, file: &str, signers: &[&str]) {
+    signers
+        .iter()
+        .for_each(|its| _ = doomed.run(&format!("recover approve {file} --accept-risk {its}")).done());
+}
+
+/// Member 0 lies and holds both replaced keys, and member 3 is honest. So only two of the four present members approve.
+fn assert_validators_refuse_the_founding_keys(doomed: &Doomed, file: &str) {
+    let (runtime, motion) = (Runtime::new().unwrap(), approved(doomed, file).motion);
+    let client = doomed.client(&runtime);
+    let (keys, generation) = (client.network().genesis.test.unwrap(), Generation::first(client.network_id()));
+    let approve = |member| (member, motion.approve(generation, &keys.key(TestKey::Operator(member))));
+    let decision = Approved { approvals: ALL.map(ValidatorId).map(approve).into(), motion };
+    for validator in ALL.map(ValidatorId) {
+        let answer = runtime.block_on(client.recover(validator, &decision));
+        assert!(answer.is_err_and(|error| error.is_refusal(Cause::Unauthorised)));
+    }
+}
+
 #[test]
-fn replaced_operator_keys_approve_a_loss_only_beside_enough_later_ones() {
-    let (mut doomed, runtime) = (after_two_new_operator_keys(), Runtime::new().unwrap());
+fn only_the_newest_operator_keys_approve_a_loss() {
+    let mut doomed = after_two_new_operator_keys();
     doomed.restore(&ALL);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
     doomed.run("recover propose decision.json --accept-loss").done();
-    approve(&doomed.net.folder, "recover approve decision.json");
-
-    let by_old_keys = approved(&doomed, "decision.json");
-    let answer = runtime.block_on(doomed.client(&runtime).recover(ValidatorId(1), &by_old_keys));
-    assert!(answer.is_err_and(|error| error.is_refusal(Cause::Unauthorised)));
-
-    doomed.run("recover submit decision.json").fails(1, "must also approve it with the key");
-    doomed.run("recover approve decision.json --accept-risk --key 2.key").done();
+    assert_validators_refuse_the_founding_keys(&doomed, "decision.json");
+    doomed.run("recover approve decision.json --accept-risk --member 1").fails(2, "not the operator key");
+    approve_with(&doomed, "decision.json", &["--member 0", "--key 1.key"]);
+    doomed.run("recover submit decision.json").fails(1, "2 of the 3 approvals");
+    approve_with(&doomed, "decision.json", &["--key 2.key"]);
     doomed.run("recover submit decision.json").done();
     doomed.run("account freeze 6 --member 2 --key 2.key").done();
     assert_eq!(doomed.run("balance 1").done()["balance"], 1001);
 }
 
-/// A known issue. Thieves of the replaced keys could give the same approvals.
+/// Validators of release 0.8.0 count by the keys of the kept block.
 #[test]
-#[should_panic(expected = "a quorum of the kept block's keys is not enough")]
-fn known_bug_a_loss_that_undoes_many_operator_keys_needs_the_later_ones_too() {
-    let mut doomed = after_two_new_operator_keys();
+fn before_version_5_a_loss_needs_a_quorum_of_the_old_operator_keys_and_one_of_the_new() {
+    let mut doomed = after_two_new_operator_keys_of(in_version_4());
     doomed.restore(&ALL);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
     doomed.run("recover propose decision.json --accept-loss").done();
+    assert_validators_refuse_the_founding_keys(&doomed, "decision.json");
     approve(&doomed.net.folder, "recover approve decision.json");
-    let submitted = doomed.run("recover submit decision.json");
-    if submitted.exit != 0 {
-        submitted.fails(1, "must also approve it with the key");
-        panic!("a quorum of the kept block's keys is not enough");
+    for key in ["--key 1.key", "--key 2.key"] {
+        doomed.run("recover submit decision.json").fails(1, "must also approve it with the key");
+        approve_with(&doomed, "decision.json", &[key]);
     }
+    doomed.run("recover submit decision.json").done();
+    doomed.run("account freeze 6 --member 2 --key 2.key").done();
+    assert_eq!(doomed.run("balance 1").done()["balance"], 1001);
 }
 
 #[test]
@@ -107,6 +133,9 @@ fn a_member_without_the_drafters_checkpoint_can_check_the_decision() {
     assert_eq!(proposed["undone"]["operator_keys"], json!([1, 2]));
     fs::remove_file(folder.path("checkpoint.json")).unwrap();
     assert_eq!(folder.run("recover show decision.json").done()["undone"], proposed["undone"]);
+    // No validator knows the new keys, so the command must prove them.
+    approve_with(&doomed, "decision.json", &["--member 0", "--key 1.key", "--key 2.key"]);
+    doomed.run("recover submit decision.json").done();
 }
 
 #[test]
@@ -120,8 +149,7 @@ fn the_validators_checkpoints_tell_the_drafter_what_a_loss_undoes() {
     fs::remove_file(path(&doomed, "checkpoint.json")).unwrap();
     let proposed = doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
     assert_eq!(proposed["undone"]["operator_keys"], json!([1, 2]));
-    approve(&doomed.net.folder, "recover approve decision.json");
-    doomed.run("recover approve decision.json --accept-risk --key 1.key").done();
+    approve_with(&doomed, "decision.json", &["--member 0", "--key 1.key", "--key 2.key"]);
     doomed.run("recover submit decision.json").done();
 }
 
@@ -150,7 +178,11 @@ fn await_voters(doomed: &Doomed) {
 pub fn rekey(doomed: &mut Doomed, member: u16) {
     await_voters(doomed);
     doomed.run(&format!("keygen --out {member}.key")).done();
-    doomed.run(&format!("validator rekey --member {member} --new-key {member}.key --accept-stall")).done();
+    doomed
+        .run(&format!(
+            "validator rekey --member {member} --new-key {member}.key --accept-stall --checkpoint stored.json"
+        ))
+        .done();
     crate::losses::await_noted(doomed, &[(member + 1) % 4], |handoffs, _| {
         handoffs.iter().filter(|its| its.begins_era()).count() > member.into()
     });
@@ -158,6 +190,22 @@ pub fn rekey(doomed: &mut Doomed, member: u16) {
     swap_keys(doomed, member);
     doomed.net.processes.start(ValidatorId(member)).unwrap();
     await_voters(doomed);
+}
+
+/// Submits a decision, and restarts the validators that it names with their other keys.
+pub fn submit(doomed: &mut Doomed, file: &str) -> Value {
+    let first = doomed.run(&format!("recover submit {file}"));
+    let named: Vec<u16> = serde_json::from_value(first.json["other_key"].clone()).unwrap_or_default();
+    if first.exit == 0 || named.is_empty() {
+        return first.done();
+    }
+    first.fails(3, "the decision is carried out");
+    for its in named {
+        doomed.net.processes.kill(ValidatorId(its));
+        swap_keys(doomed, its);
+        doomed.net.processes.start(ValidatorId(its)).unwrap();
+    }
+    doomed.run(&format!("recover submit {file}")).done()
 }
 
 /// Puts the member's other validator key in place.
@@ -170,9 +218,15 @@ pub fn swap_keys(doomed: &Doomed, member: u16) {
         .for_each(|(from, to)| fs::rename(from, to).unwrap());
 }
 
+/// Before version 5 the loss goes back to the old keys.
 #[test]
 fn a_late_validator_remembers_that_its_checkpoint_was_given_up() {
-    let (mut doomed, late) = (Doomed::start(), ValidatorId(3));
+    return_late_after_a_loss_of_all_keys(in_version_4());
+    return_late_after_a_loss_of_all_keys(Doomed::start());
+}
+
+fn return_late_after_a_loss_of_all_keys(mut doomed: Doomed) {
+    let late = ValidatorId(3);
     ALL.into_iter().for_each(|member| rekey(&mut doomed, member));
     doomed.run("checkpoint --out checkpoint.json").done();
     doomed.net.processes.kill_all();
@@ -193,7 +247,7 @@ fn replace_operator_key(doomed: &Doomed, signers: &mut [String; 4], member: usiz
     let (file, key) = (format!("motion-{era}.json"), key.as_str().unwrap());
     doomed.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
     signers.iter().for_each(|signer| _ = doomed.run(&format!("operator approve {file} {signer}")).done());
-    doomed.run(&format!("operator submit {file} --member 0")).done();
+    doomed.run(&format!("operator submit {file} --member 0 --checkpoint stored.json")).done();
     crate::losses::await_noted(doomed, &ALL, |handoffs, _| {
         handoffs.iter().filter(|its| its.begins_era()).count() == era
     });
@@ -209,21 +263,31 @@ pub fn replace_keys_of_both_kinds(doomed: &mut Doomed) {
     }
 }
 
-/// Neither the recovery's seals nor its quorum of approvals are by the newest keys.
+/// The recovery's seals are not by the newest keys.
 pub fn undo_keys_of_both_kinds(doomed: &mut Doomed, running: &[u16]) {
     doomed.net.processes.kill_all();
     (0..3).for_each(|member| swap_keys(doomed, member));
     doomed.restore(running);
     await_stall_from(&doomed.net.folder, running, &json!(1));
-    doomed.run("recover propose decision.json --accept-loss").done();
-    approve(&doomed.net.folder, "recover approve decision.json");
-    doomed.run("recover approve decision.json --accept-risk --key op2.key").done();
-    doomed.run("recover submit decision.json").done();
+    if doomed.run("recover propose decision.json --accept-loss").done()["undone"]["version"] == 4 {
+        approve(&doomed.net.folder, "recover approve decision.json");
+    }
+    approve_with(doomed, "decision.json", &["--member 0", "--key op1.key", "--key op2.key"]);
+    submit(doomed, "decision.json");
 }
 
 #[test]
 fn a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals() {
-    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    follow_a_loss_of_keys_of_both_kinds(in_version_4());
+}
+
+#[test]
+fn a_running_client_goes_over_to_a_loss_once_the_new_keys_have_confirmed_it() {
+    follow_a_loss_of_keys_of_both_kinds(Doomed::start());
+}
+
+fn follow_a_loss_of_keys_of_both_kinds(mut doomed: Doomed) {
+    let runtime = Runtime::new().unwrap();
     replace_keys_of_both_kinds(&mut doomed);
     let client = doomed.client(&runtime);
     let balance = || runtime.block_on(client.account(AccountId(1), None)).map(|read| read.1.balance);
@@ -236,7 +300,7 @@ fn a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals()
 
 #[test]
 fn a_late_validator_remembers_that_keys_of_both_kinds_were_given_up() {
-    let (mut doomed, late) = (Doomed::start(), ValidatorId(3));
+    let (mut doomed, late) = (in_version_4(), ValidatorId(3));
     replace_keys_of_both_kinds(&mut doomed);
     doomed.run("checkpoint --out checkpoint.json").done();
     undo_keys_of_both_kinds(&mut doomed, &[0, 1, 2]);
@@ -439,7 +503,7 @@ fn have_two_seal(
 fn a_half_sealed_loss_is_finished_with_the_old_key_and_followed_up_with_the_new_one() {
     let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
     doomed.run("keygen --out 3.key").done();
-    doomed.run("validator rekey --member 3 --new-key 3.key --accept-stall").done();
+    doomed.run("validator rekey --member 3 --new-key 3.key --accept-stall --checkpoint stored.json").done();
     crate::losses::await_noted(&doomed, &[0, 1, 2], |handoffs, _| !handoffs.is_empty());
     doomed.net.processes.kill_all();
     doomed.restore(&ALL);
@@ -512,20 +576,37 @@ fn known_bug_a_sealer_of_an_interrupted_recovery_counts_as_a_lost_disk_once_it_r
     assert_ne!(proposed.json["error"], "may_lose_receipts", "the members must accept a loss");
 }
 
-/// A known issue. Checkers take only the keys of the base's epoch for the seals of a recovery.
+/// The members follow the runbook, so every machine starts with the newest checkpoint. Validator 1 has no backup.
 #[test]
-#[should_panic(expected = "a replaced key is in force again")]
-fn known_bug_a_loss_brings_back_the_validator_keys_that_its_quorum_needs() {
+fn a_loss_keeps_the_validator_keys_whose_old_ones_its_quorum_needs() {
     let mut doomed = Doomed::start();
     [0, 1].into_iter().for_each(|member| rekey(&mut doomed, member));
+    doomed.run("checkpoint --out checkpoint.json").done();
     doomed.net.processes.kill_all();
     [0, 1].into_iter().for_each(|member| swap_keys(&doomed, member));
-    doomed.recover(&ALL);
+    doomed.restore(&[0, 2, 3]);
+    fs::remove_dir_all(doomed.net.folder.path("validator-1/data")).unwrap();
+    doomed.net.processes.start(ValidatorId(1)).unwrap();
+    let is_up = |row: &Value| row["answered"] == true;
+    doomed.net.folder.await_status(|status| status["validators"].as_array().unwrap().iter().all(is_up));
+    doomed.run("recover propose decision.json --accept-loss").done();
+    approve(&doomed.net.folder, "recover approve decision.json");
+    let first = doomed.run("recover submit decision.json");
+    first.fails(3, "with their new keys: 0, 1");
+    assert_ne!(doomed.run("transfer --from 0 --to 1 --amount 1 --timeout 2").exit, 0);
+    submit(&mut doomed, "decision.json");
+    await_voters(&doomed);
     doomed.net.folder.with_client(async |client, _| {
         client.latest_header().await.unwrap();
-        let replaced = client.network().genesis.members[0].validator_key;
-        assert_ne!(client.epochs().current().keys[0], replaced, "a replaced key is in force again");
+        for (member, founder) in client.network().genesis.members.iter().enumerate().take(2) {
+            assert_ne!(
+                client.epochs().current().keys[member],
+                founder.validator_key,
+                "a replaced key is in force again"
+            );
+        }
     });
+    assert_eq!(doomed.run("balance 1").done()["balance"], 1001);
 }
 
 /// A known issue. Nothing that survives holds the order.
@@ -697,9 +778,13 @@ fn a_loss_that_leaves_out_a_known_key_is_neither_approved_nor_sealed() {
 fn a_new_key_whose_command_has_succeeded_outlasts_the_loss_of_all_that_validators_remember() {
     let mut doomed = Doomed::start();
     let key = doomed.run("keygen --out op3.key").done()["public_key"].take();
-    doomed.run(&format!("operator propose motion.json --member 3 --public-key {}", key.as_str().unwrap())).done();
+    doomed
+        .run(&format!("operator propose motion.json --member 3 --public-key {}", key.as_str().unwrap()))
+        .done();
     approve(&doomed.net.folder, "operator approve motion.json");
-    doomed.run("operator submit motion.json --member 0 --checkpoint nowhere/checkpoint.json").fails(2, "written");
+    doomed
+        .run("operator submit motion.json --member 0 --checkpoint nowhere/checkpoint.json")
+        .fails(2, "written");
     assert_eq!(doomed.run("operator submit motion.json --member 0").done()["repeat"], false);
     doomed.net.processes.kill_all();
     for (its, file) in ALL.iter().flat_map(|its| [(its, "epochs"), (its, "orders")]) {

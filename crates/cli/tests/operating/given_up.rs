@@ -98,8 +98,9 @@ impl Doomed {
         std::fs::remove_file(folder.path("decision.json")).ok();
         folder.run("recover propose decision.json --accept-loss").done();
         approve(folder, "recover approve decision.json");
-        self.kept = folder.run("recover submit decision.json").done()["height"].clone();
-        assert_nothing_follows(folder, restored, paid, &self.kept, *time);
+        let (paid, time) = (paid.clone(), *time);
+        self.kept = crate::decisions::submit(self, "decision.json")["height"].take();
+        assert_nothing_follows(&self.net.folder, restored, &paid, &self.kept, time);
     }
 
     /// The `height` and `block` to which the last recovery sends a feed back, if this `credit` is the last that stands.

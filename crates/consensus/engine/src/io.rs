@@ -68,6 +68,8 @@ pub enum Input {
     Downloading,
     /// The members have decided to end this epoch. Give it again until a quorum votes.
     Decision(Box<Verified<Decision>>),
+    /// The certificate of a decision, unchecked. A validator whose key that replaces may lose its links before it hears it.
+    Decided(Box<Certificate>),
     /// A decision names this start. That only lets a new machine catch up: from anybody if the members have approved the
     /// decision, and otherwise only from validators in a standstill.
     Summoned {

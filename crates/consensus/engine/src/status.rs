@@ -117,6 +117,9 @@ pub struct EngineStatus {
     /// How long before it was sent this status was taken.
     pub age_us: u64,
     pub key: Option<PublicKey>,
+    /// Its epoch lists another key. Its disk has all that it takes to vote once it is started with that one.
+    #[serde(default)]
+    pub awaits_key: bool,
     pub attests: bool,
     /// Its ledger falls short of its log, so it seals nothing, not even a decision.
     pub stands_still: bool,

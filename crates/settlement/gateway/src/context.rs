@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
 use switchyard_door::Door;
-use switchyard_types::{EpochChain, NetworkId};
+use switchyard_types::NetworkId;
 
 use crate::access::Access;
 use crate::errands::Errands;
@@ -37,10 +37,7 @@ pub struct Context {
     pub errands: Errands,
     pub threads: Threads,
     pub blocks: BlockCache,
-    /// The chain that clients have proved with their decisions to recover.
-    pub shown_epochs: Mutex<Option<EpochChain>>,
-    /// The validator's own, as far as a decision has needed them.
-    pub held_epochs: Mutex<Option<EpochChain>>,
+    pub shown: Mutex<crate::decision::Shown>,
 }
 
 impl Context {
@@ -62,8 +59,7 @@ impl Context {
             turns: Turns::new(),
             blocks: BlockCache::default(),
             threads,
-            shown_epochs: Mutex::default(),
-            held_epochs: Mutex::default(),
+            shown: Mutex::default(),
             config,
             sources,
             freshness,

@@ -20,44 +20,57 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     };
     let memory = &context.sources.memory;
     // It keeps a decision that it finds approved.
-    let verify = |held: &EpochChain, kept: &EpochChain| {
-        let decision = memory.with_knowledge(held, |knowledge| {
-            let unapproved = |error| (Cause::Unauthorised, format!("the decision is not approved: {error}"));
-            let decision = approved.verify(kept, &knowledge, &later).map_err(unapproved)?;
+    let verify = |held: &EpochChain, kept: &EpochChain, lost: Option<&EpochChain>| {
+        let decision = memory.with_knowledge(held, lost, |knowledge| {
+            let unapproved = |error| {
+                (
+                    Cause::Unauthorised,
+                    format!("the newest operator keys that it knows do not approve the decision: {error}"),
+                )
+            };
             let refused = |objection| (Cause::Conflict, format!("the decision is refused: {objection}"));
+            let decision = approved.verify(kept, &knowledge, &later).map_err(unapproved)?;
             decision.judge(&knowledge).map(|()| decision).map_err(refused)
         })?;
         let approvals = [&approved.approvals[..], &later].concat();
         memory.note_decision(approved.with_approvals(&approvals, &kept.electorate()));
         Ok::<_, (Cause, String)>(decision)
     };
+    let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
+    let (held, shown) = context
+        .shown
+        .lock()
+        .take(&context.sources.genesis, &handoffs, own.map_or(&[][..], |_| &request.handoffs))
+        .map_err(|error| context.refusal(Cause::Malformed, format!("the handoffs do not hold: {error}")))?;
+    let lost = context.shown.lock().lost_for(&approved, &later, shown.as_ref());
+    let verify = |held: &EpochChain, kept: &EpochChain| {
+        verify(held, kept, None)
+            .or_else(|refusal| lost.as_ref().map_or(Err(refusal), |lost| verify(held, kept, Some(lost))))
+    };
+    let mut decision = verify(&held, &held);
     // A decision whose base has changed the members goes on to end the next epoch too, on the approvals that it had before.
-    // Those also serve a validator that has seen the recovery restore newer operator keys.
-    let held = held_chain(context, &handoffs)?;
     let has_ended_it = handoffs.last().is_some_and(|Handoff { header: last, .. }| {
         [last.hash(), last.parent].contains(&base.block) && last.epoch == *epoch
     });
-    let mut decision = verify(&held, &held);
     if has_ended_it {
         decision = decision.or_else(|_| verify(&held, &held.before(*epoch)));
     }
-    let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
-    let mut shown = None;
-    if own.is_some()
-        && let Some(chain) = shown_before(context, *epoch, &request.handoffs)?
-        && let Ok(verified) = verify(&chain, &chain)
-    {
-        shown = Some(chain);
-        if handoffs.epoch() < *epoch {
-            decision = Ok(verified);
-        }
+    let outcome = shown.as_ref().and_then(|its| its.handoffs().after(handoffs.epoch()).first().cloned());
+    let mut kept = shown
+        .map(|its| its.before(*epoch))
+        .filter(|its| handoffs.epoch() < *epoch && approved.motion.builds_on(its));
+    match kept.as_ref().map(|its| verify(its, its)) {
+        Some(Ok(verified)) => decision = Ok(verified),
+        _ => kept = None,
     }
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| (context.sources.engine)(Input::Decision(decision.into())));
     if let Some(&(_, start)) = own {
-        let is_approved = taken.is_ok() || shown.is_some();
-        let kept = shown.filter(|_| approved.motion.accepts_loss && handoffs.epoch() < *epoch).map(Box::new);
-        (context.sources.engine)(Input::Summoned { start, is_approved, kept });
+        let kept = kept.filter(|_| approved.motion.accepts_loss).map(Box::new);
+        (context.sources.engine)(Input::Summoned { start, is_approved: taken.is_ok(), kept });
+    }
+    if let Some(Handoff { certificate, .. }) = outcome.filter(|its| its.recovery().is_some()) {
+        (context.sources.engine)(Input::Decided(certificate.into()));
     }
     if handoffs.epoch() < *epoch {
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));
@@ -68,25 +81,51 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     taken.map(|()| RecoverReply {}).map_err(|(cause, detail)| context.refusal(cause, detail))
 }
 
-/// The chain of this validator's own `handoffs`. Anybody can send a decision, so each handoff is checked only once.
-fn held_chain(context: &Context, handoffs: &Handoffs) -> Result<EpochChain, Refusal> {
-    let mut held = context.held_epochs.lock();
-    let held = held.get_or_insert_with(|| EpochChain::new(&context.sources.genesis));
-    *held = held.branch(handoffs).map_err(|error| context.refusal(Cause::Behind, error.to_string()))?;
-    Ok(held.clone())
+/// The chains that decisions have needed so far. Anybody can send one, so each handoff is checked only once.
+#[derive(Default)]
+pub struct Shown {
+    held: Option<EpochChain>,
+    /// That of the last pages that a client has sent.
+    paged: Option<EpochChain>,
+    /// Of those chains, the one whose operator keys the most approvers have signed with.
+    lost: Option<EpochChain>,
 }
 
-/// A new machine knows only the founding keys, and will not catch up without an approved decision. So the client proves the
-/// later keys to it, and this is the next `page` of that proof. Gives the chain that is proved so far, up to `epoch`.
-fn shown_before(context: &Context, epoch: EpochNumber, page: &[u8]) -> Result<Option<EpochChain>, Refusal> {
-    if page.is_empty() {
-        return Ok(None);
+impl Shown {
+    /// Gives the chain of this validator's own `handoffs`. A new machine knows only the founding keys, so the client proves
+    /// other chains to it. If it has sent the next `page` of one, this also gives that chain so far.
+    fn take(
+        &mut self,
+        genesis: &Genesis,
+        handoffs: &Handoffs,
+        page: &[u8],
+    ) -> Result<(EpochChain, Option<EpochChain>), Box<dyn Error>> {
+        let held = self.held.get_or_insert_with(|| EpochChain::new(genesis));
+        *held = held.branch(handoffs)?;
+        if page.is_empty() {
+            return Ok((held.clone(), None));
+        }
+        let paged = self.paged.get_or_insert_with(|| held.clone());
+        *paged = paged.branch(&borsh::from_slice::<Vec<Handoff>>(page)?)?;
+        Ok((held.clone(), Some(paged.clone())))
     }
-    let malformed =
-        |error: &dyn Error| context.refusal(Cause::Malformed, format!("the handoffs do not hold: {error}"));
-    let page: Vec<Handoff> = borsh::from_slice(page).map_err(|error| malformed(&error))?;
-    let mut shown = context.shown_epochs.lock();
-    let shown = shown.get_or_insert_with(|| EpochChain::new(&context.sources.genesis));
-    *shown = shown.branch(&page).map_err(|error| malformed(&error))?;
-    Ok(Some(shown.before(epoch)))
+
+    /// A chain that may prove the keys of a decision's approvers, if this validator has forgotten those.
+    fn lost_for(
+        &mut self,
+        Approved { motion, approvals }: &Approved<Decision>,
+        later: &[(ValidatorId, Signature)],
+        shown: Option<&EpochChain>,
+    ) -> Option<EpochChain> {
+        let approvals = [approvals, later].concat();
+        let approvers = |chain: &EpochChain| {
+            chain.electorate().approvers(motion, Generation::first(chain.network()), &approvals).len()
+        };
+        if let Some(shown) = shown
+            && self.lost.as_ref().is_none_or(|lost| approvers(shown) > approvers(lost))
+        {
+            self.lost = Some(shown.clone());
+        }
+        self.lost.clone()
+    }
 }

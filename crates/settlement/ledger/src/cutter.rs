@@ -39,7 +39,7 @@ pub struct Cutter<'a> {
     /// There is none before version 4.
     overdue_money: Option<OverdueMoney>,
     /// A loss has given leavers their seats back. Their keys and accounts must not act, so all wait until they have left again.
-    awaits_leavers: bool,
+    completes_a_loss: bool,
     /// The headers whose roots are taken on trust.
     known: &'a [Header],
     execution: Execution,
@@ -64,7 +64,7 @@ impl<'a> Cutter<'a> {
         let block = OpenBlock::after(parent, earliest.max(proposal.time), state);
         let execution = Execution::without_blocks(proposal);
         Self {
-            awaits_leavers: !state.governance.epoch.leavers().is_empty(),
+            completes_a_loss: state.governance.epoch.is_completing_a_loss(),
             state,
             versions,
             proposal,
@@ -142,7 +142,7 @@ impl<'a> Cutter<'a> {
             Err(fate) => return Some(fate),
         };
         let content = &candidate.submission.content;
-        if self.awaits_leavers && !matches!(content.action, Action::Rejoin(_) | Action::Upgrade { .. }) {
+        if self.completes_a_loss && !matches!(content.action, Action::Rejoin(_) | Action::Upgrade { .. }) {
             return Some(Fate::Full);
         }
         if self.overdue_money.as_ref().is_some_and(|money| self.state.needs_overdue_money(content, money)) {

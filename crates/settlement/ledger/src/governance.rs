@@ -91,7 +91,7 @@ impl Governance {
     }
 
     fn is_changing_members(&self) -> bool {
-        self.membership_waiting.is_some() || !self.epoch.leavers().is_empty()
+        self.membership_waiting.is_some() || self.epoch.is_completing_a_loss()
     }
 
     /// Whether another validator's new key waits, or still rests at `time`. A rest is as long as an id may be early,
@@ -285,6 +285,9 @@ impl Governance {
             self.take_loss(&loss, last_block.height);
         }
         self.epoch.follow(ended, parent, proposal);
+        if !proposal.round.is_decided() {
+            self.epoch.confirm_loss(ended, parent);
+        }
         change
     }
 

@@ -77,10 +77,17 @@ impl Memory {
         self.checkpoint.as_ref()
     }
 
-    /// Gives `ask` what this validator knows beside the chain that it `held`.
-    pub fn with_knowledge<T>(&self, held: &EpochChain, ask: impl FnOnce(Knowledge) -> T) -> T {
+    /// Gives `ask` what this validator knows beside the chain that it `held`. A chain that a client has `shown` counts only if
+    /// the keys of the held one have led to it.
+    pub fn with_knowledge<T>(
+        &self,
+        held: &EpochChain,
+        shown: Option<&EpochChain>,
+        ask: impl FnOnce(Knowledge) -> T,
+    ) -> T {
         let (remembered, carried_out) = (self.epochs(), self.decision_for(held.handoffs()));
-        let known = remembered.iter().chain(&self.checkpoint).collect();
+        let shown = shown.filter(|its| held.is_reached_by(its, None));
+        let known = remembered.iter().chain(&self.checkpoint).chain(shown).collect();
         ask(Knowledge { held, carried_out: carried_out.as_ref(), known, progress: None })
     }
 
@@ -160,8 +167,15 @@ impl Memory {
     pub fn note_decision_of(&self, epochs: &EpochChain, approved: &Approved<Decision>) -> bool {
         let Some(recovery) = epochs.handoffs().recoveries().next_back() else { return false };
         let members = epochs.before(recovery.header.epoch).electorate();
+        // From version 5 on, members approve only with the keys that the recovery restores.
+        let restored = epochs.before(recovery.header.epoch.next());
         let is_its = approved.motion.round() == recovery.certificate.statement.slot.round
-            && approved.has_quorum_of(Generation::first(epochs.network()), &members);
+            && [
+                &members,
+                &Electorate { keys: restored.operators()[..members.keys.len()].to_vec(), ..members.clone() },
+            ]
+            .iter()
+            .any(|its| approved.has_quorum_of(Generation::first(epochs.network()), its));
         if is_its {
             self.note_decision(approved.with_approvals(&approved.approvals, &members));
         }

@@ -10,6 +10,11 @@ fn founded() -> History {
     History::new(4, Byzantine).paid(1)
 }
 
+/// In version 4 a loss may go back to replaced keys, so approvals move a checker.
+fn founded_in_4() -> History {
+    History::in_version(FormatVersion::V4, 4, Byzantine).paid(1)
+}
+
 /// Whether `own` gives way to `theirs`, whose newest recovery every founder has approved as `decision`.
 fn gives_way(own: &History, theirs: &History, decision: &Decision) -> bool {
     let generation = Generation::first(own.epochs.network());
@@ -26,7 +31,7 @@ fn loss_of_keys(kept: &History, keys: u16) -> Decision {
 
 #[test]
 fn a_decision_brings_back_only_the_keys_that_it_says_it_does() {
-    let (kept, rekeyed) = (founded(), founded().with_new_keys(0..3));
+    let (kept, rekeyed) = (founded_in_4(), founded_in_4().with_new_keys(0..3));
     let decisions = [kept.decision(), loss_of_keys(&kept, 0), loss_of_keys(&kept, 2), loss_of_keys(&kept, 3)];
     assert_eq!(
         decisions.map(|its| gives_way(&rekeyed, &kept.recovered(&its), &its)),
@@ -36,25 +41,29 @@ fn a_decision_brings_back_only_the_keys_that_it_says_it_does() {
 
 #[test]
 fn a_decision_vouches_for_no_other_blocks_than_its_base() {
-    let decision = loss_of_keys(&founded(), 3);
-    assert!(!gives_way(&founded().with_new_keys(0..3), &founded().paid(9).recovered(&decision), &decision));
+    let decision = loss_of_keys(&founded_in_4(), 3);
+    assert!(!gives_way(
+        &founded_in_4().with_new_keys(0..3),
+        &founded_in_4().paid(9).recovered(&decision),
+        &decision
+    ));
 }
 
 #[test]
 fn a_later_decision_vouches_for_the_loss_that_it_follows() {
-    let first = founded().recovered(&loss_of_keys(&founded(), 3));
+    let first = founded_in_4().recovered(&loss_of_keys(&founded_in_4(), 3));
     let decision = first.decision();
-    assert!(gives_way(&founded().with_new_keys(0..3), &first.recovered(&decision), &decision));
+    assert!(gives_way(&founded_in_4().with_new_keys(0..3), &first.recovered(&decision), &decision));
 }
 
 /// The first loss has undone the keys, so the second does not list them. It says nothing against keys that came after the first.
 #[test]
 fn a_later_decision_vouches_for_the_loss_that_it_supersedes_only_to_those_who_have_missed_that() {
-    let first = founded().recovered(&loss_of_keys(&founded(), 3));
-    let decision = founded().loss_of(&first);
-    let checkers = [founded().with_new_keys(0..3), first.with_new_keys(0..3)];
+    let first = founded_in_4().recovered(&loss_of_keys(&founded_in_4(), 3));
+    let decision = founded_in_4().loss_of(&first);
+    let checkers = [founded_in_4().with_new_keys(0..3), first.with_new_keys(0..3)];
     assert_eq!(
-        checkers.map(|its| gives_way(&its, &founded().recovered(&decision), &decision)),
+        checkers.map(|its| gives_way(&its, &founded_in_4().recovered(&decision), &decision)),
         [true, false]
     );
 }
@@ -150,10 +159,39 @@ fn a_loss_covers_only_a_salvage_that_the_members_have_approved() {
     assert!(more.covers(&loss(1, false)) && !loss(1, false).covers(&more));
 }
 
-/// A known issue. Nothing on the chain that went on shows that the members dropped their decision.
+/// Member 3 has a new key. Its thief, liar 0 and the cut-off validator 1 seal a loss that the members had dropped.
 #[test]
-#[should_panic(expected = "the old keys undo later payments")]
-fn known_bug_an_unused_decision_vouches_for_the_keys_that_it_would_have_brought_back() {
+fn no_checker_goes_over_to_a_loss_that_a_retired_key_has_helped_to_seal() {
+    let (went_on, unused) = (founded().with_new_keys([3]).paid(1), loss_of_keys(&founded(), 4));
+    let forged = founded().recovered_with_keys(&unused, [3]).sealed_by([0, 1, 3]);
+    assert!(!gives_way(&went_on, &forged, &unused));
+    // A quorum of present keys shows that the members have used the decision after all.
+    assert!(gives_way(&went_on, &forged.changed(|_| ()).sealed_by([0, 1, 3]), &unused));
+    assert!(gives_way(&went_on, &founded().recovered_with_keys(&unused, [3]).sealed_by([0, 1, 2]), &unused));
+}
+
+/// The checker knows no key of the forged chain's second epoch, so it has seen none of them retired.
+#[test]
+fn thieves_gain_nothing_by_changing_to_keys_that_a_checker_has_never_seen() {
+    let unknown = |next: &mut EpochConfig| {
+        (0..3)
+            .for_each(|its| next.validators[usize::from(its)] = SecretKey::from_seed(&[its; 32]).public_key())
+    };
+    let (checker, decision) = (founded().changed(unknown), loss_of_keys(&founded(), 3));
+    let forged = founded().recovered_with_keys(&decision, 0..3).sealed_by(0..3).changed(|_| ());
+    assert!(!gives_way(&checker, &forged, &decision));
+}
+
+#[test]
+fn a_checker_follows_a_confirmed_loss_through_later_keys_and_recoveries() {
+    let checker = founded().with_new_keys([3]);
+    let first = founded().recovered_with_keys(&founded().loss_of(&checker), [3]).changed(|_| ());
+    let rekeyed = first.with_new_keys(0..3);
+    assert!(checker.epochs.gives_way_to(&rekeyed.recovered(&rekeyed.decision()).epochs, None));
+}
+
+#[test]
+fn an_unused_decision_vouches_for_none_of_the_keys_that_it_would_have_brought_back() {
     let (unused, went_on) =
         (loss_of_keys(&founded(), 3), founded().with_new_keys(0..3).paid(1).changed(|_| ()));
     assert!(!gives_way(&went_on, &founded().recovered(&unused), &unused), "the old keys undo later payments");

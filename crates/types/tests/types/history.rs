@@ -26,7 +26,11 @@ pub fn members(numbers: impl IntoIterator<Item = u16>) -> Vec<ValidatorId> {
 
 impl History {
     pub fn new(founders: usize, model: FaultModel) -> Self {
-        let network = Network::new(founders, model);
+        Self::in_version(FormatVersion::NEWEST, founders, model)
+    }
+
+    pub fn in_version(version: FormatVersion, founders: usize, model: FaultModel) -> Self {
+        let network = Network::in_version(version, founders, model);
         Self { epochs: network.epochs(), blocks: vec![network.genesis.header()] }
     }
 
@@ -71,6 +75,24 @@ impl History {
         let handoff = Handoff { header: longer.tip().clone(), certificate };
         longer.epochs.extend(&handoff).unwrap();
         longer
+    }
+
+    /// The same, with only these members' seals on the newest handoff.
+    pub fn sealed_by(&self, sealers: impl IntoIterator<Item = u16>) -> Self {
+        let (mut last, sealers) = (self.epochs.handoffs().last().unwrap().clone(), members(sealers));
+        last.certificate.signatures.retain(|(sealer, _)| sealers.contains(sealer));
+        let mut epochs = self.epochs.before(last.header.epoch);
+        epochs.extend(&last).unwrap();
+        Self { epochs, blocks: self.blocks.clone() }
+    }
+
+    /// The `decision` also keeps the new validator keys of these members.
+    pub fn recovered_with_keys(&self, decision: &Decision, numbers: impl IntoIterator<Item = u16>) -> Self {
+        self.ended(Some(decision), |next| {
+            for member in members(numbers) {
+                next.validators[member.index()] = second_key(TestKey::Validator(member)).public_key();
+            }
+        })
     }
 
     pub fn changed(&self, change: impl FnOnce(&mut EpochConfig)) -> Self {

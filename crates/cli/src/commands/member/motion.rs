@@ -114,7 +114,10 @@ pub async fn propose(args: ProposeArgs) -> Result<Report, Failure> {
 pub async fn submit(SubmitArgs { files, storing, mut options }: SubmitArgs) -> Result<Report, Failure> {
     let approved = options.take_motion::<MembershipMotion>(&files)?;
     let sender = approved.approvals.first().map(|(member, _)| *member);
-    options.storing(storing).give_made(|_, _| MemberOrder::ChangeMembers(approved.into()), |_| sender, Risks::default()).await
+    options
+        .storing(storing)
+        .give_made(|_, _| MemberOrder::ChangeMembers(approved.into()), |_| sender, Risks::default())
+        .await
 }
 
 /// The latest header, once all that waits for the present epoch to end has taken effect.

@@ -33,13 +33,9 @@ fn require_covered(
         );
         Failure::refused("not_borne_out", message)
     };
-    let is_kept = |its: &EpochChain| {
-        its.signers(decision.epoch).is_ok_and(|signers| signers.keys[..] == decision.validators[..])
-            && its.handoffs().generations_passed().eq(decision.follows.iter().copied())
-    };
     // The drafter lists the kept chain last.
-    let candidates = shown.iter().rev().chain([checkpoint]).map(|its| its.before(decision.epoch));
-    let Some(held) = &candidates.into_iter().find(is_kept) else {
+    let mut candidates = shown.iter().rev().chain([checkpoint]).map(|its| its.before(decision.epoch));
+    let Some(held) = &candidates.find(|its| decision.builds_on(its)) else {
         // A file of release 0.8.0 does not show the chain that it keeps, which may lie ahead of the checkpoint.
         let is_ahead = checkpoint.current().version < FormatVersion::V5
             && checkpoint.current().epoch <= decision.epoch

@@ -216,7 +216,8 @@ pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place>
     };
     let is_pinned = |recovery: &Handoff| checkpoint.is_some_and(|checkpoint| checkpoint.holds(recovery));
     let standing = answers.iter().filter(|answer| is_credible(answer)).reduce(|best, answer| {
-        let gives_way = best.chain.gives_way_to(&answer.chain, answer.decision.as_ref())
+        let gives_way = best.chain.precedence_by_consent(&answer.chain, answer.decision.as_ref())
+            == Precedence::Theirs
             || best.chain.missed_recoveries(&answer.chain).any(is_pinned);
         if gives_way { answer } else { best }
     });

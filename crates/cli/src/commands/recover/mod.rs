@@ -16,14 +16,13 @@ mod open_holds;
 mod orders;
 mod outside;
 mod standstill;
+mod submit;
 mod summonses;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use serde_json::{Value, json};
-use summonses::Summonses;
 use switchyard_client::Client;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
@@ -41,9 +40,6 @@ use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
 /// What an account was measured to take of a validator's memory, retired or not, beside its key.
 const ACCOUNT_BYTES: u64 = 22;
-/// Once a quorum votes, the rest are given the decision for this long. One that misses it, or is restarted before it
-/// votes, must end another epoch with a rejoin.
-const STRAGGLERS_WAIT_MAX: Duration = Duration::from_secs(10);
 
 /// Go on in a new epoch after more disks are lost than the network can spare, by a decision that members approve
 #[derive(clap::Args)]
@@ -66,6 +62,10 @@ enum Step {
         /// validators remember those. All below it are used up for good
         #[arg(long, value_name = "N", requires = "accept_loss", value_parser = clap::value_parser!(u32).range(..i64::from(ACCOUNTS_MAX)))]
         next_account: Option<u32>,
+        /// Give these retired members their seats back, since too few validators would be left without them. The members
+        /// sign that too
+        #[arg(long, value_name = "M", value_delimiter = ',', requires = "accept_loss")]
+        keep_seat: Vec<ValidatorId>,
         #[command(flatten)]
         retiring: Retiring,
         #[command(flatten)]
@@ -228,6 +228,11 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
             );
         }
     }
+    for member in undone.signed_seats().into_iter().flatten() {
+        text += &format!(
+            "\nSEAT        member {member} has retired, and GETS ITS SEAT BACK, with its keys and its accounts"
+        );
+    }
     for set in &undone.member_sets {
         let members = list(&Vec::from_iter(set.iter()));
         text += &format!(
@@ -258,7 +263,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, next_account, retiring, asking } => {
+        Step::Propose { file, accept_loss, next_account, keep_seat, retiring, asking } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client, &LostChains::default()).await?;
             if accept_loss
@@ -267,7 +272,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             {
                 findings = asking.findings(&client, &LostChains::default()).await?;
             }
+            let findings = findings.keeping_seats(&keep_seat);
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
+            findings.require_seats_of_leavers(&decision)?;
             findings.require_sound(&decision)?;
             asking.outside.require_kept((&client, asking.net.timeout), &findings.epochs, &decision).await?;
             findings.require_risk_taken(&decision)?;
@@ -276,11 +283,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 findings.require_numbers_known(&decision)?;
             }
             let found = asking.with_holds(&client, findings.report(&decision), &findings, &decision).await;
-            let lost = LostChains::new(findings.chains_to_show());
+            let (lost, members) = (LostChains::new(findings.chains_to_show()), findings.approvers(&decision));
             let report = MotionFile::draft(
                 &client,
                 decision,
-                (Generation::first(client.network_id()), &findings.epochs),
+                (Generation::first(client.network_id()), members),
                 lost,
                 &file,
             )?;
@@ -290,7 +297,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
-            let findings = asking.findings(&client, &file.lost).await?;
+            let findings = asking.findings(&client, &file.lost).await?.with_terms_of(&file.motion);
             findings.require_sound(&file.motion)?;
             asking
                 .outside
@@ -311,8 +318,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let (lost, approved) = (file.lost.clone(), file.into_approved(genesis)?);
             let path = checkpoint.unwrap_or_else(|| files[0].with_extension("checkpoint.json"));
             let destination = Destination::reserve_checkpoint(&path)?;
-            let findings = submit(&client, &approved, &lost, &asking).await?;
-            let recovered = recovered(&approved.motion, findings.epoch());
+            let findings = submit::run(&client, &approved, &lost, &asking).await?;
+            let recovered = submit::report(&approved.motion, &findings);
             let mut epochs = checkpoint::pinned(&client, findings.epochs.clone());
             let asker = (&client, asking.net.timeout);
             chains::pin_sealed(asker, (findings.holder, &mut epochs), approved.motion.base.height).await;
@@ -320,78 +327,4 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             Ok(asking.with_holds(&client, report, &findings, &approved.motion).await)
         }
     }
-}
-
-async fn submit(
-    client: &Client,
-    approved: &Approved<Decision>,
-    lost: &LostChains,
-    asking: &Asking,
-) -> Result<Findings, Failure> {
-    let (decision, later) = (&approved.motion, &lost.approvals[..]);
-    let mut findings = asking.findings(client, lost).await?;
-    if findings.has_carried_out(decision) {
-        findings.require_receipts_kept(decision)?;
-    } else {
-        findings.require_sound(decision)?;
-        asking.outside.require_kept((client, asking.net.timeout), &findings.epochs, decision).await?;
-        findings.require_fit_to_send(decision)?;
-        approved.check(Generation::first(client.network_id()), &findings.epochs.electorate()).map_err(
-            |error| {
-                Failure::refused(
-                    Outcome::NotApproved.name(),
-                    format!("the members' present keys do not approve it: {error}"),
-                )
-            },
-        )?;
-        findings.require_later_keys(decision, &[&approved.approvals, later].concat())?;
-    }
-    let deadline = Instant::now() + asking.net.timeout;
-    let (mut recovered_at, mut summonses) = (None, Summonses::new(client, approved, later, &findings.epochs));
-    loop {
-        let is_recovered = findings.has_carried_out(decision) && findings.has_quorum();
-        if is_recovered {
-            let patience_ends =
-                deadline.min(*recovered_at.get_or_insert(Instant::now()) + STRAGGLERS_WAIT_MAX);
-            if findings.stragglers(decision).iter().all(|its| asking.without.contains(its))
-                || Instant::now() > patience_ends
-            {
-                return Ok(findings);
-            }
-        }
-        if !is_recovered && findings.epoch() > decision.epoch {
-            findings.require_no_new_keys(decision)?;
-        }
-        let hasty = client.with_timeout(DELIVERY_INTERVAL);
-        let answers = join_all(
-            chains::everyone(client).map(|validator| hasty.recover_with(validator, approved, later, &[])),
-        )
-        .await;
-        summonses.follow_up(&answers);
-        if !is_recovered && Instant::now() > deadline {
-            let refusals = answers.iter().enumerate().filter_map(|(validator, answer)| {
-                Some(format!("\nvalidator {validator}: {}", answer.as_ref().err()?))
-            });
-            let message = format!(
-                "validators have the decision, but no quorum votes in a new epoch yet. Their logs say why one refuses. \
-                 It is safe to submit it again, or to propose another{}",
-                refusals.collect::<String>()
-            );
-            return Err(Failure::unknown("unknown", message));
-        }
-        sleep(DELIVERY_INTERVAL).await;
-        findings = Findings::gather((client, chains::ANSWER_WAIT_MIN), &asking.without, &[])
-            .await
-            .unwrap_or(findings);
-    }
-}
-
-fn recovered(decision: &Decision, epoch: EpochNumber) -> Report {
-    let height = decision.base.height;
-    let mut text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
-    if decision.accepts_loss {
-        text += &undone_text(decision);
-        text += "\nGive the undone orders and motions again before clients return: see \"After a loss\" in docs/operations/recovering.md";
-    }
-    Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height}))
 }

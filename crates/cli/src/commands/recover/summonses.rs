@@ -1,8 +1,9 @@
-//! Proves the keys of a decision's approvers to the validators that are too far behind to know them.
+//! Proves to validators the chains that they need for a decision, and do not know.
 //!
-//! The proof can have megabytes. It goes in the background, so that no slow validator holds up the decision at the others.
+//! A proof can have megabytes. It goes in the background, so that no slow validator holds up the decision at the others.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use switchyard_api::Cause;
 use switchyard_client::{Client, Error};
@@ -10,8 +11,11 @@ use switchyard_types::*;
 use tokio::task::JoinHandle;
 
 pub struct Summonses {
-    proof: (Client, Approved<Decision>, Vec<(ValidatorId, Signature)>, EpochChain),
-    sending: HashMap<ValidatorId, JoinHandle<Result<(), Error>>>,
+    client: Client,
+    approvals: Arc<(Approved<Decision>, Vec<(ValidatorId, Signature)>)>,
+    /// The chain with the newest operator keys, if it is lost.
+    lost: Option<Handoffs>,
+    sending: HashMap<ValidatorId, JoinHandle<()>>,
 }
 
 impl Summonses {
@@ -19,25 +23,37 @@ impl Summonses {
         client: &Client,
         approved: &Approved<Decision>,
         later: &[(ValidatorId, Signature)],
-        epochs: &EpochChain,
+        lost: Option<&EpochChain>,
     ) -> Self {
         Self {
-            proof: (client.clone(), approved.clone(), later.to_vec(), epochs.clone()),
+            client: client.clone(),
+            approvals: Arc::new((approved.clone(), later.to_vec())),
+            lost: lost.map(|its| its.handoffs().clone()),
             sending: HashMap::new(),
         }
     }
 
     /// Takes each validator's answer to the bare decision. One that is still behind gets the proof again, since it may have
-    /// started anew from a snapshot.
-    pub fn follow_up(&mut self, answers: &[Result<(), Error>]) {
+    /// started anew from a snapshot. The `kept` chain shows the decision's certificate to those that have `missed` it.
+    pub fn follow_up(&mut self, answers: &[Result<(), Error>], kept: &EpochChain, missed: &[ValidatorId]) {
         for (validator, answer) in (0..).map(ValidatorId).zip(answers) {
-            let is_behind = matches!(answer, Err(Error::Refused { cause: Cause::Behind, .. }));
-            if is_behind && self.sending.get(&validator).is_none_or(JoinHandle::is_finished) {
-                let (client, approved, later, epochs) = self.proof.clone();
-                let send =
-                    async move { client.recover_with(validator, &approved, &later, epochs.handoffs()).await };
-                self.sending.insert(validator, tokio::spawn(send));
+            let is_refused = |cause| answer.as_ref().is_err_and(|error| error.is_refusal(cause));
+            let lacks_keys = is_refused(Cause::Behind) || is_refused(Cause::Unauthorised);
+            let lacks_blocks = is_refused(Cause::Behind) || missed.contains(&validator);
+            if !(lacks_keys || lacks_blocks)
+                || self.sending.get(&validator).is_some_and(|its| !its.is_finished())
+            {
+                continue;
             }
+            let chains =
+                [self.lost.clone().filter(|_| lacks_keys), lacks_blocks.then(|| kept.handoffs().clone())];
+            let (client, approvals) = (self.client.clone(), self.approvals.clone());
+            let send = async move {
+                for handoffs in chains.iter().flatten() {
+                    client.recover_with(validator, &approvals.0, &approvals.1, handoffs).await.ok();
+                }
+            };
+            self.sending.insert(validator, tokio::spawn(send));
         }
     }
 }

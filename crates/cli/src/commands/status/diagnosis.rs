@@ -165,6 +165,7 @@ pub fn sample_status() -> EngineStatus {
         sealed_members: None,
         sealed_headers: Vec::new(),
         follows_intact: false,
+        awaits_key: false,
         frontier: Frontier {
             round: Round(0),
             sequence: Sequence(0),

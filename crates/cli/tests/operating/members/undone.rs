@@ -162,3 +162,34 @@ fn a_restart_after_a_retirement_forgets_no_post_of_the_leaver() {
     let kept = &propose(&doomed.net.folder, "undo.json", 3)["undone"]["salvage"]["orders"];
     assert!(kept[0][1]["post"]["client_certificates"][0].is_string(), "{kept}");
 }
+
+/// Validators 4 and 5 are gone for good, so the other three that are left would be no quorum of five.
+#[test]
+fn a_leaver_comes_back_only_if_the_members_sign_that() {
+    let net = &mut Net::of(6, 1000);
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    net.processes.kill_all();
+    let paths = |validator| [format!("validator-{validator}/data"), format!("backup-{validator}")];
+    (0..4).map(paths).for_each(|[data, backup]| copy(&net.folder, &data, &backup));
+    net.start_all();
+    net.folder.run("member now --retire 3 --successor 1").done();
+    eventually(|| !net.processes.reap().is_empty());
+    net.processes.kill_all();
+    for [data, backup] in (0..4).map(|validator| paths(validator).map(|name| net.folder.path(name))) {
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
+    }
+    start(net, &[0, 1, 2, 3]);
+    let (folder, propose) = (&net.folder, "recover propose undo.json --accept-loss --next-account 1000");
+    eventually(|| folder.run(propose).json["leavers"] == json!([3]));
+    folder.run(&format!("{propose} --keep-seat 2")).fails(2, "2 is none");
+    assert_eq!(folder.run(&format!("{propose} --keep-seat 3")).done()["undone"]["kept_seats"], json!([3]));
+
+    let mut unsigned: Value = serde_json::from_str(&folder.read("undo.json")).unwrap();
+    unsigned["motion"]["undone"]["kept_seats"] = json!([]);
+    folder.write("silent.json", &unsigned.to_string());
+    folder.run("recover approve silent.json --member 0 --accept-risk").fails(1, "member 3 its seat back");
+
+    approve(folder, "undo.json", &[0, 1, 2, 4]);
+    folder.run("recover submit undo.json --checkpoint checkpoint.json").done();
+    assert_eq!(folder.run("member list").done()["members"][3]["retired"], false);
+}

@@ -6,7 +6,7 @@ use switchyard_types::*;
 
 use super::archive::await_archived;
 use super::fixture::*;
-use crate::decisions::{rekey, replace_keys_of_both_kinds, swap_keys, undo_keys_of_both_kinds};
+use crate::decisions::{in_version_4, rekey, replace_keys_of_both_kinds, swap_keys, undo_keys_of_both_kinds};
 use crate::given_up::{ALL, Doomed};
 use crate::recovery::{approve, await_stall_from};
 
@@ -38,10 +38,10 @@ fn an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_keys_of_both
     assert!(doomed.run(&format!("{RECEIPT} n2")).exit >= 3);
 }
 
-/// The observer asks its first source first, and that one spoils the approval by the later key.
+/// The observer asks its first source first, and that one spoils the approvals by the later keys.
 #[test]
 fn one_sources_poor_copy_of_a_decision_does_not_keep_an_observer_from_halting() {
-    let mut doomed = Doomed::start();
+    let mut doomed = in_version_4();
     let mut observer = Observer::ready(&doomed.net.folder, "--dir observer");
     replace_keys_of_both_kinds(&mut doomed);
     let height = crate::fixture::number(&doomed.pay(2)["height"]);
@@ -51,9 +51,14 @@ fn one_sources_poor_copy_of_a_decision_does_not_keep_an_observer_from_halting() 
     let (folder, decision) =
         (&doomed.net.folder, crate::decisions::approved(&doomed, "decision.json").motion);
     let network = switchyard_client::Network::load(&folder.path("")).unwrap();
-    let later = switchyard_client::key_file::read(&folder.path("op2.key")).unwrap();
-    let approval = decision.approve(Generation::first(&network.genesis.id()), &later);
-    let liar = meddler(api_of(folder, 0), forging(approval.0.to_vec()));
+    let liar = ["op1.key", "op2.key"].iter().fold(api_of(folder, 0), |source, file| {
+        let later = switchyard_client::key_file::read(&folder.path(file)).unwrap();
+        meddler(
+            source,
+            forging(decision.approve(Generation::first(&network.genesis.id()), &later).0.to_vec()),
+        )
+        .to_string()
+    });
     observer.restart_with(folder, &format!(" --source {liar} --source {}", api_of(folder, 1)));
     observer.await_exit().fails(2, "a recovery has given up");
 }
@@ -69,7 +74,9 @@ fn known_bug_nobody_notices_a_loss_whose_drafter_knew_nothing_of_the_later_keys(
     doomed.net.processes.kill_all();
     for &its in restored {
         swap_keys(&doomed, its);
-        std::fs::remove_file(doomed.net.folder.path(format!("validator-{its}/epochs"))).unwrap();
+        for file in ["epochs", "orders"] {
+            std::fs::remove_file(doomed.net.folder.path(format!("validator-{its}/{file}"))).unwrap();
+        }
     }
     doomed.restore(restored);
     await_stall_from(&doomed.net.folder, restored, &1.into());

@@ -82,6 +82,7 @@ impl Core {
                 needed: rollout.threshold.map(|threshold| threshold.among(epoch.committee())),
             },
             key: Some(self.guard.public_key),
+            awaits_key: self.awaits_key(),
             counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
         }
     }

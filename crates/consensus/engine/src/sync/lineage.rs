@@ -51,10 +51,20 @@ pub fn is_on_another_chain(epochs: &EpochChain, position: Position) -> bool {
     epochs.rules_out(position.era, position.epoch, position.height)
 }
 
-/// What proves the newest recovery to a peer in `era`, as far as it fits a frame.
+/// What proves the newest recovery to a peer in `era`, up to the handoff that confirms it, as far as it fits a frame.
 pub fn proof_of_recovery(epochs: &EpochChain, era: Era) -> Vec<Handoff> {
     let known = if epochs.has_era(era) { era.first } else { EpochNumber(1) };
-    let newest = epochs.handoffs().recoveries().next_back().map(|newest| newest.header.epoch);
+    let recovery = epochs.handoffs().recoveries().next_back().map(|newest| newest.header.epoch);
+    let is_conclusive =
+        |its: &&Handoff| its.header.next_epoch.as_ref().is_some_and(|next| !next.awaits_confirmation());
+    let newest = recovery.map(|epoch| {
+        epochs
+            .handoffs()
+            .after(epoch)
+            .iter()
+            .find(is_conclusive)
+            .map_or(epochs.current().epoch, |its| its.header.epoch)
+    });
     let mut bytes = 0;
     let fits = |handoff: &&Handoff| {
         let is_first = bytes == 0;

@@ -220,12 +220,15 @@ impl Recovery {
         }
     }
 
+    /// Whether this is the proposal of a decision that names this start.
+    pub fn awaits(&self, proposal: ProposalId) -> bool {
+        self.readmitting.contains(&proposal)
+    }
+
     /// Whether a validator that is `Following` may vote in the epoch that `commit` opens. If what ended the last
     /// one names this start, the new epoch is younger than this start, so the validator cannot have voted in it.
     pub fn is_readmitted(&self, commit: &Commit, opened: &Epoch) -> bool {
-        let is_decided = |step: &Step| {
-            self.readmitting.contains(&step.proposal.id()) && !step.execution.headers.is_empty()
-        };
+        let is_decided = |step: &Step| self.awaits(step.proposal.id()) && !step.execution.headers.is_empty();
         self.amnesia().is_some()
             && (opened.config.rejoined.contains(&self.start) || commit.steps.iter().any(is_decided))
     }

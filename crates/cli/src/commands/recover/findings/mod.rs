@@ -1,6 +1,7 @@
 //! What the validators of a stalled network say and can prove, and what follows for a decision.
 
 mod report;
+mod restarts;
 mod risk;
 mod salvage;
 mod soundness;
@@ -59,6 +60,10 @@ pub struct Findings {
     receipted: Vec<Header>,
     /// The standing orders that validators remember, oldest first.
     orders: Vec<super::orders::Step>,
+    /// The leavers whom the drafter wants back.
+    kept_seats: Vec<ValidatorId>,
+    /// The validators that a decision names, if it has been drafted already.
+    named: Option<ValidatorSet>,
 }
 
 impl Findings {
@@ -128,6 +133,8 @@ impl Findings {
                 past_remembered_under,
                 receipted: Vec::new(),
                 orders: Vec::new(),
+                kept_seats: Vec::new(),
+                named: None,
             });
         }
         let hint =
@@ -136,6 +143,16 @@ impl Findings {
             "unavailable",
             format!("no validator answers with a block that it can prove{hint}"),
         ))
+    }
+
+    pub fn keeping_seats(self, leavers: &[ValidatorId]) -> Self {
+        Self { kept_seats: BTreeSet::from_iter(leavers.iter().copied()).into_iter().collect(), ..self }
+    }
+
+    /// Takes over what was the drafter's choice.
+    pub fn with_terms_of(self, decision: &Decision) -> Self {
+        let named = Some(decision.starts.iter().map(|(validator, _)| *validator).collect());
+        Self { named, ..self.keeping_seats(&decision.undone.kept_seats) }
     }
 
     /// Takes the proofs of receipts that have been checked. The last block of each stands for those before it.
@@ -197,7 +214,7 @@ impl Findings {
     }
 
     /// The validators that cannot seal, since they run with other keys than those of the epoch.
-    fn unlisted(&self) -> Vec<ValidatorId> {
+    pub fn unlisted(&self) -> Vec<ValidatorId> {
         self.those(|view| view.engine.key.is_some_and(|key| key != self.signers.keys[view.validator.index()]))
     }
 

@@ -8,7 +8,8 @@ use switchyard_types::*;
 use super::super::chains::Asker;
 use super::super::kept;
 use super::super::orders::{self, Step};
-use super::{Findings, sealed_headers};
+use super::{Findings, list, sealed_headers};
+use crate::failure::Failure;
 
 impl Findings {
     /// Asks for the orders that lost blocks may have held.
@@ -20,9 +21,27 @@ impl Findings {
 
     /// Only version 4 keeps anything, and a loss never activates it. A motion must have, on the kept chain or a lost one.
     pub(super) fn with_salvage(&self, undone: Undone, base: Frontier) -> Undone {
-        let (version, salvage) = (undone.version.max(Some(self.signers.version)), self.salvage(base));
-        let keeps = version >= Some(FormatVersion::V4) && !salvage.is_empty();
-        if keeps { Undone { version, salvage, ..undone } } else { undone }
+        let (version, keeps_all) = (undone.version.max(Some(self.signers.version)), self.keeps_all(&undone));
+        let (salvage, mut kept_seats) = (self.salvage(base, keeps_all), self.kept_seats.clone());
+        kept_seats.retain(|member| keeps_all && self.leavers(base).iter().any(|its| its.member == *member));
+        let keeps = version >= Some(FormatVersion::V4) && !(salvage.is_empty() && kept_seats.is_empty());
+        if keeps { Undone { version, salvage, kept_seats, ..undone } } else { undone }
+    }
+
+    /// Whether the loss keeps every new key and retirement, whatever the quorum needs.
+    pub(super) fn keeps_all(&self, undone: &Undone) -> bool {
+        undone.version.max(Some(self.signers.version)) >= Some(FormatVersion::V5)
+    }
+
+    pub fn require_seats_of_leavers(&self, decision: &Decision) -> Result<(), Failure> {
+        let Some(member) = self.kept_seats.iter().find(|its| !decision.undone.kept_seats.contains(its))
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "--keep-seat is for a member that a loss of version 5 would retire again, and {member} is none"
+        );
+        Err(Failure::input("usage", message))
     }
 
     /// Whether `base` is the block of a loss that an honest validator has sealed.
@@ -34,9 +53,20 @@ impl Findings {
             && self.sealed_losses().iter().any(|loss| loss.version >= Some(FormatVersion::V4))
     }
 
-    fn salvage(&self, base: Frontier) -> Salvage {
+    fn salvage(&self, base: Frontier, keeps_all: bool) -> Salvage {
         let mut salvage = Salvage { adopts_base: self.adopts(base), ..Salvage::default() };
-        self.keep_seats_of(self.newest_lost().unwrap_or(&self.epochs), base, &mut salvage);
+        let lost = self.newest_lost().unwrap_or(&self.epochs);
+        [salvage.validator_keys, salvage.operator_keys] = Role::BOTH.map(|role| self.newest_keys(lost, role));
+        salvage.leavers = self.leavers(base);
+        if keeps_all {
+            salvage.leavers.retain(|its| !self.kept_seats.contains(&its.member));
+            // Those that run go last, since the quorums before that may need them. An earlier loss has fixed its own order.
+            let named = self.named.unwrap_or_else(|| self.those(|_| true).into_iter().collect());
+            let pending = self.leavers_pending(base);
+            salvage.leavers.sort_by_key(|its| (!pending.contains(its)).then(|| named.contains(its.member)));
+        } else {
+            self.spare_the_quorum(base, &mut salvage);
+        }
         let room = |salvage: &Salvage| SALVAGE_BYTES_MAX.saturating_sub(encode(salvage).len());
         salvage.orders = kept::fit(&self.lost_orders(), room(&salvage));
         // A false freeze gives nobody authority. These come last, so that they crowd nothing out.
@@ -49,18 +79,16 @@ impl Findings {
 
     /// The lost chain whose keys were in force last. Keys that a chain has replaced can forge a rival of it, but that does
     /// not reach it.
-    fn newest_lost(&self) -> Option<&EpochChain> {
+    pub fn newest_lost(&self) -> Option<&EpochChain> {
         let credible = || self.lost.iter().filter(|lost| self.epochs.is_reached_by(lost, None));
         credible().max_by_key(|lost| {
             (credible().all(|other| other.is_reached_by(lost, None)), self.witnesses_of(lost))
         })
     }
 
-    /// A quorum must vote after the recovery. So a validator that the quorum needs keeps its seat, and the key that it runs with.
-    fn keep_seats_of(&self, lost: &EpochChain, base: Frontier, salvage: &mut Salvage) {
+    /// Before version 5, a validator that the quorum needs keeps its seat, and the key that it runs with.
+    fn spare_the_quorum(&self, base: Frontier, salvage: &mut Salvage) {
         let (members, model) = (self.signers.committee(), self.model_after(base));
-        [salvage.validator_keys, salvage.operator_keys] = Role::BOTH.map(|role| self.newest_keys(lost, role));
-
         let unlisted = self.unlisted();
         let sealers = self.those(|view| !unlisted.contains(&view.validator) && !view.engine.stands_still);
         let mut voters = sealers.clone();
@@ -69,11 +97,30 @@ impl Findings {
             salvage.validator_keys.retain(|(member, _)| !sealers.contains(member));
             voters = sealers;
         }
-        // The members cannot change while an exit from `raft` is pending.
-        if self.certified.pending_switch.as_ref().is_some_and(|switch| switch.model > self.signers.model) {
-            return;
+        salvage.leavers = self.leavers_spared(std::mem::take(&mut salvage.leavers), voters, model);
+    }
+
+    /// Refuses a loss after whose retirements too few of the validators that it names would be left.
+    pub(super) fn require_leavers_spared(&self, decision: &Decision) -> Result<(), Failure> {
+        let Salvage { validator_keys, leavers, .. } = &decision.undone.salvage;
+        let mut voters = self.readmitted_by(decision);
+        voters.extend(self.those(|view| {
+            decision.starts.contains(&(view.validator, view.engine.start))
+                && view.engine.key.is_some_and(|key| validator_keys.contains(&(view.validator, key)))
+                && !voters.contains(&view.validator)
+        }));
+        let spared = self.leavers_spared(leavers.clone(), voters, self.model_after(decision.base));
+        let needed = Vec::from_iter(leavers.iter().filter(|its| !spared.contains(its)).map(|its| its.member));
+        if needed.is_empty() {
+            return Ok(());
         }
-        salvage.leavers = self.leavers_spared(self.leavers(base), voters, model);
+        let message = format!(
+            "the network could not go on after these members have retired again: {}. Start more validators, and propose \
+             another decision. If there are no more, or an exit from raft is pending, give those members their seats back \
+             with --keep-seat",
+            list(&needed)
+        );
+        Err(Failure::not_now("not_enough_validators", message).with("leavers", needed))
     }
 
     /// The keys that the `newest` of the lost chains has given, and those that it has missed and an honest member knows.
@@ -109,7 +156,7 @@ impl Findings {
     }
 
     /// The lost chains that the `newest` has not overtaken, and that the checkpoint or more validators than can lie show.
-    fn rivals_of<'a>(&'a self, newest: &'a EpochChain) -> impl Iterator<Item = &'a EpochChain> {
+    pub(super) fn rivals_of<'a>(&'a self, newest: &'a EpochChain) -> impl Iterator<Item = &'a EpochChain> {
         self.lost.iter().filter(move |its| {
             let is_pinned = self.checkpoint.as_ref().is_some_and(|own| own.has_era(its.current().era()));
             !its.is_overtaken_by(newest, None) && (is_pinned || self.witnesses_of(its) > self.liars())
@@ -120,8 +167,7 @@ impl Findings {
     pub(super) fn leavers(&self, base: Frontier) -> Vec<Leaver> {
         let lost = self.newest_lost().unwrap_or(&self.epochs);
         let leaver = |member| Leaver { member, successor: self.successor_of(member) };
-        let sealed = self.epoch_begun_by(base).filter(|_| self.adopts(base));
-        let mut leavers = sealed.as_ref().unwrap_or(&self.epochs.current().config).leavers();
+        let mut leavers = self.leavers_pending(base);
         let known = [lost].into_iter().chain(self.rivals_of(lost)).map(|its| &its.current().config);
         let known = known.flat_map(|its| {
             Vec::from_iter(its.committee().retired().iter().map(leaver).chain(its.leavers()))
@@ -131,11 +177,19 @@ impl Findings {
             _ => None,
         });
         for leaver in known.chain(waiting) {
-            if self.signers.committee().has(leaver.member) && leavers.iter().all(|its| its.member != leaver.member) {
+            if self.signers.committee().has(leaver.member)
+                && leavers.iter().all(|its| its.member != leaver.member)
+            {
                 leavers.push(leaver);
             }
         }
         leavers
+    }
+
+    /// Those whom an earlier loss of the kept chain has yet to retire.
+    fn leavers_pending(&self, base: Frontier) -> Vec<Leaver> {
+        let sealed = self.epoch_begun_by(base).filter(|_| self.adopts(base));
+        sealed.as_ref().unwrap_or(&self.epochs.current().config).leavers()
     }
 
     /// The `leavers` without whom the `voters` stay a quorum. Two members stay, since one alone could admit no other.
@@ -145,6 +199,10 @@ impl Findings {
         mut voters: Vec<ValidatorId>,
         model: FaultModel,
     ) -> Vec<Leaver> {
+        // The members cannot change while an exit from `raft` is pending.
+        if self.certified.pending_switch.as_ref().is_some_and(|switch| switch.model > self.signers.model) {
+            return Vec::new();
+        }
         let mut size = self.signers.committee().size();
         leavers.retain(|Leaver { member, .. }| {
             let others = voters.iter().filter(|its| *its != member).count();

@@ -131,7 +131,7 @@ impl Findings {
             } else if !unlisted.is_empty() {
                 message += &format!(
                     "\nThese run with a key that epoch {} does not list, as when the backups are older than their keys: \
-                     {}. Start each with the validator key that it had at block {height}, and replace that again afterwards",
+                     {}. Start each with the validator key that it had at block {height}. `submit` says when to go back to the new one",
                     self.signers.epoch,
                     list(&unlisted)
                 );
@@ -156,7 +156,9 @@ impl Findings {
                 );
             }
             Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
-        } else if !self.outlast_salvage(self.readmitted_by(decision), decision) {
+        } else if !self.keeps_all(&decision.undone)
+            && !self.outlast_salvage(self.readmitted_by(decision), decision)
+        {
             let message = "too few validators would vote after the new keys and retirements that it keeps, since some have \
                            stopped or restarted, or need an upgrade: propose another decision";
             Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
@@ -171,7 +173,7 @@ impl Findings {
                 .with("cut_off", self.cut_off())
                 .with("height", height))
         } else {
-            Ok(())
+            self.require_leavers_spared(decision)
         }
     }
 

@@ -37,6 +37,8 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
         receipted: Vec::new(),
         orders: Vec::new(),
+        kept_seats: Vec::new(),
+        named: None,
     }
 }
 
@@ -347,7 +349,8 @@ fn known_bug_one_liar_has_a_decision_build_on_a_block_that_nobody_can_fetch() {
 fn a_restart_after_the_draft_stops_a_decision_whose_salvage_would_leave_no_quorum() {
     let rekey = Salvage { validator_keys: vec![(ValidatorId(3), PublicKey([7; 32]))], ..Salvage::default() };
     let views = (0..4).map(|validator| view(validator, 9, 0, 9)).collect();
-    let findings = findings(4, FaultModel::Byzantine, views);
+    let mut findings = findings(4, FaultModel::Byzantine, views);
+    findings.signers.version = FormatVersion::V4;
     let is_enough = |salvage: &Salvage, has_restarted: bool| {
         let mut decision = findings.draft(true, 0);
         decision.undone.salvage = salvage.clone();
@@ -519,14 +522,23 @@ fn a_loss_leaves_enough_members_to_admit_another() {
     assert_eq!(kept, leavers[..2]);
 }
 
-/// A known issue. Three of five run under `raft`, and the leaver is one of them. The other two are no majority of four.
+/// Three of five run under `raft`, and the leaver is one of them. The other two are no majority of four.
 #[test]
-#[should_panic(expected = "the leaver has its seat again")]
-fn known_bug_a_loss_brings_back_a_leaver_that_its_quorum_needs() {
-    let findings = findings(5, FaultModel::Crash, Vec::new());
-    let leavers = vec![Leaver { member: ValidatorId(2), successor: None }];
-    let kept = findings.leavers_spared(leavers, [0, 1, 2].map(ValidatorId).into(), FaultModel::Crash);
-    assert!(!kept.is_empty(), "the leaver has its seat again");
+fn a_loss_brings_back_a_leaver_that_its_quorum_needs_only_by_the_drafters_wish() {
+    let member = ValidatorId(2);
+    let draft = |kept_seats: &[ValidatorId]| {
+        let views = (0..3).map(|its| view(its, 9, 0, 9)).collect();
+        let mut findings = findings(5, FaultModel::Crash, views).keeping_seats(kept_seats);
+        findings.certified.epoch = findings.signers.epoch;
+        let motion =
+            MembershipMotion { number: 0, member, change: MembershipChange::Retire { successor: None } };
+        let order = MemberOrder::ChangeMembers(Approved { motion, approvals: Vec::new() }.into());
+        findings.orders.push(proof_of(&findings, ValidatorId(0), order));
+        let decision = findings.draft(true, 0);
+        let is_sound = findings.require_enough_validators(&decision).is_ok();
+        (decision.undone.salvage.leavers.len(), decision.undone.kept_seats, is_sound)
+    };
+    assert_eq!([draft(&[]), draft(&[member])], [(1, vec![], false), (0, vec![member], true)]);
 }
 
 /// All five validators answer, and none remembers the end of the epoch in which member 0 has given this order.

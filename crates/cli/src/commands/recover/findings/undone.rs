@@ -10,7 +10,8 @@
 //! | `orders` | Later orders and motions are undone, but for those that are `kept`. |
 //! | `kept` | The recovery's block restores this key, record or freeze, or has this member retire again. |
 //! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
-//! | `keys` | These members' replaced validator or operator keys are in force again. |
+//! | `keys` | Before version 5, these members' replaced validator or operator keys are in force again. |
+//! | `SEAT` | This leaver has its seat again, since the drafter gave `--keep-seat`. |
 //! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
 //! | `seats` | So many members are left once the leavers have retired again. |
 //! | `protocol` | A switch is undone, and this protocol runs again. |
@@ -46,7 +47,9 @@ impl Findings {
         let replaced = |role| {
             let differs = |member: &ValidatorId| {
                 let kept = self.epochs.keys(role)[member.index()];
-                self.lost.iter().any(|lost| lost.keys(role).get(member.index()).is_some_and(|key| *key != kept))
+                self.lost
+                    .iter()
+                    .any(|lost| lost.keys(role).get(member.index()).is_some_and(|key| *key != kept))
                     || self.keys_waiting(role).any(|(its, _)| its == *member)
             };
             committee.validators().filter(differs).collect()
@@ -89,6 +92,7 @@ impl Findings {
             member_sets,
             newcomers: (committee.numbers()..).map_while(key_of).collect(),
             salvage: Salvage::default(),
+            kept_seats: Vec::new(),
         };
         self.with_salvage(undone, base)
     }
@@ -114,24 +118,6 @@ impl Findings {
     /// unable to learn the lost ones from the validators.
     pub fn chains_to_show(&self) -> impl Iterator<Item = &EpochChain> {
         self.lost.iter().chain([&self.epochs]).filter(|its| !its.handoffs().is_empty())
-    }
-
-    /// Refuses a decision that validators would take for the work of replaced operator keys.
-    pub fn require_later_keys(
-        &self,
-        decision: &Decision,
-        approvals: &[(ValidatorId, Signature)],
-    ) -> Result<(), Failure> {
-        let Some(lost) = self.lost.iter().rfind(|lost| !lost.has_honest_approver(decision, approvals)) else {
-            return Ok(());
-        };
-        let message = format!(
-            "it undoes new operator keys, so at least {} members must also approve it with the key that they had in the lost \
-             epoch {}",
-            lost.current().committee().liars_max() + 1,
-            lost.current().epoch
-        );
-        Err(Failure::refused(Outcome::NotApproved.name(), message))
     }
 
     pub(super) fn gives_up_crash_epoch(&self, base: Frontier) -> bool {

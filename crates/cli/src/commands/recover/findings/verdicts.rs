@@ -49,7 +49,41 @@ impl Findings {
         self.views.iter().filter_map(objection).collect()
     }
 
-    pub(super) fn knowledge(&self) -> Knowledge<'_> {
+    /// Who approves a decision, with which keys. Before version 5 validators of release 0.8.0 may run, and they count by
+    /// the keys of the kept block.
+    pub fn approvers(&self, decision: &Decision) -> Electorate {
+        let mut members = self.epochs.electorate();
+        if let Some(newest) = self.newest_lost().filter(|_| self.keeps_all(&decision.undone)) {
+            for (member, key) in newest.keys_beyond(&self.epochs, Role::Operator) {
+                members.keys[member.index()] = key;
+            }
+        }
+        members
+    }
+
+    /// Refuses a decision whose approvals too few validators would take.
+    pub fn require_approved(
+        &self,
+        approved: &Approved<Decision>,
+        later: &[(ValidatorId, Signature)],
+    ) -> Result<(), Failure> {
+        let refused = |message| Failure::refused(Outcome::NotApproved.name(), message);
+        if !self.keeps_all(&approved.motion.undone) {
+            let checked = approved.check(Generation::first(self.epochs.network()), &self.epochs.electorate());
+            checked
+                .map_err(|error| refused(format!("the members' present keys do not approve it: {error}")))?;
+        }
+        let newest = self.newest_lost().into_iter().flat_map(|its| self.rivals_of(its).chain([its]));
+        let knowledge = Knowledge { known: newest.collect(), ..self.knowledge() };
+        approved.verify(&self.epochs, &knowledge, later).map(drop).map_err(|error| {
+            refused(format!(
+                "the newest operator keys do not approve it: {error}. Members that have replaced theirs must also approve it \
+                 with the key that they had on the lost chain"
+            ))
+        })
+    }
+
+    fn knowledge(&self) -> Knowledge<'_> {
         Knowledge {
             held: &self.epochs,
             carried_out: self.carried_out.as_ref(),
