@@ -133,8 +133,8 @@ fn a_recovery_from_a_crash_epoch_back_into_a_byzantine_one_needs_41_seals_of_49(
 }
 
 #[test]
-fn replaced_keys_take_a_checker_back_only_by_the_members_decision() {
-    let network = Network::new(4, Byzantine);
+fn replaced_keys_take_a_checker_of_version_4_back_only_by_the_members_decision() {
+    let network = Network::in_version(FormatVersion::V4, 4, Byzantine);
     let undone = Undone { validator_keys: [0, 1, 2].map(ValidatorId).into(), ..Undone::default() };
     let decision = |tag| Decision { undone: undone.clone(), ..decision(&network, tag, &[]) };
     let theirs = network.epochs().branch(&[recovery(&network, &decision(7), 4)]).unwrap();

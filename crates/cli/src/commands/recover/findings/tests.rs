@@ -527,7 +527,8 @@ fn a_loss_leaves_enough_members_to_admit_another() {
 fn a_loss_brings_back_a_leaver_that_its_quorum_needs_only_by_the_drafters_wish() {
     let member = ValidatorId(2);
     let draft = |kept_seats: &[ValidatorId]| {
-        let views = (0..3).map(|its| view(its, 9, 0, 9)).collect();
+        let mut views = Vec::from_iter((0..3).map(|its| view(its, 9, 0, 9)));
+        views.iter_mut().for_each(|view| view.engine.versions.runs = FormatVersion::NEWEST);
         let mut findings = findings(5, FaultModel::Crash, views).keeping_seats(kept_seats);
         findings.certified.epoch = findings.signers.epoch;
         let motion =
