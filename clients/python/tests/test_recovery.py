@@ -187,7 +187,7 @@ def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(clust
     assert_goes_back(kept, oldest)
 
 
-def test_a_running_client_follows_the_members_back_to_replaced_keys(cluster: Cluster) -> None:
+def test_a_running_client_follows_a_loss_that_replaced_keys_have_sealed(cluster: Cluster) -> None:
     network, folder = cluster.network, cluster.folder
     back_up(cluster, "old")
     for member in range(3):
@@ -203,7 +203,8 @@ def test_a_running_client_follows_the_members_back_to_replaced_keys(cluster: Clu
     with Client(network) as client:
         assert client.submit(pay(client, network, Transfer(0, 7, 500)))
         for member in range(3):
+            (folder / f"validator-{member}/validator.key").rename(folder / f"{member}.key")
             (folder / f"{member}.old").rename(folder / f"validator-{member}/validator.key")
-        recover_from(cluster, "old", epoch=1)
+        recover_from(cluster, "old", epoch=1, rekeyed=[0, 1, 2])
         assert pay_across_a_recovery(client, network, Transfer(0, 7, 1)).outcomes == ("settled",)
         assert client.account(7).balance == 10**9 + 1

@@ -158,7 +158,11 @@ impl Approved<Decision> {
         let (approvals, mut newest) = ([&self.approvals[..], later].concat(), knowledge.lost());
         if newest.is_empty() {
             // Until version 5, a decision whose base changes the keys goes on to end the next epoch on the approvals that it has.
-            newest.push(if knowledge.held.current().version < FormatVersion::V5 { kept } else { knowledge.held });
+            newest.push(if knowledge.held.current().version < FormatVersion::V5 {
+                kept
+            } else {
+                knowledge.held
+            });
         }
         for chain in newest {
             let electorate = self.motion.electorate_on(kept, chain);

@@ -44,7 +44,7 @@ pub fn replace_an_operator_key(folder: &Folder) {
     (0..3).for_each(|member| {
         _ = folder.run(&format!("operator approve {epoch}.json --member {member}")).done()
     });
-    folder.run(&format!("operator submit {epoch}.json --member 0")).done();
+    folder.run(&format!("operator submit {epoch}.json --member 0 --checkpoint stored.json")).done();
     folder.await_status(|status| number(&status["epoch"]) > epoch);
 }
 
@@ -66,7 +66,7 @@ fn the_first_days_receipts_hold_under_a_checkpoint_after_many_changes_of_keys() 
         ))
         .done();
     folder.run("keygen --out new.key").done();
-    folder.run("validator rekey --member 2 --new-key new.key").done();
+    folder.run("validator rekey --member 2 --new-key new.key --checkpoint stored.json").done();
     folder.await_status(|status| status["epoch"] == 2);
     (0..9).for_each(|_| replace_an_operator_key(folder));
     folder.run("transfer --from 0 --to 1 --amount 1 --receipt long").done();

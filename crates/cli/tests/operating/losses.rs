@@ -228,7 +228,9 @@ fn neither_approvals_nor_an_offline_order_outlive_their_generation() {
         // Otherwise the loss would keep the new key, and leave the motion nothing to change.
         doomed.net.processes.kill_all();
         for validator in ALL {
-            fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/epochs"))).ok();
+            for file in ["epochs", "orders"] {
+                fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/{file}"))).ok();
+            }
         }
         doomed.restore(&ALL);
         await_stall_from(&doomed.net.folder, &ALL, &json!(1));
@@ -241,7 +243,13 @@ fn neither_approvals_nor_an_offline_order_outlive_their_generation() {
 #[test]
 fn neither_outlives_an_ordinary_loss_in_version_3() {
     use_old_signatures_after(Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000)), |doomed| {
-        doomed.recover(&ALL)
+        doomed.net.processes.kill_all();
+        doomed.restore(&ALL);
+        await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+        doomed.run("recover propose decision.json --accept-loss").done();
+        approve(&doomed.net.folder, "recover approve decision.json");
+        doomed.run("recover approve decision.json --accept-risk --key leaked.key").done();
+        doomed.run("recover submit decision.json").done();
     });
 }
 
@@ -268,7 +276,8 @@ fn use_old_signatures_after(mut doomed: Doomed, loss: impl FnOnce(&mut Doomed)) 
         .run(&format!("operator propose change.json --member 1 --public-key {}", key.as_str().unwrap()))
         .done();
     approve(&doomed.net.folder, "operator approve change.json");
-    let carried = Height(number(&doomed.run("operator submit change.json --member 0").done()["height"]));
+    let submitted = doomed.run("operator submit change.json --member 0 --checkpoint stored.json").done();
+    let carried = Height(number(&submitted["height"]));
     let mut block = runtime.block_on(doomed.client(&runtime).block(carried)).unwrap().block;
     let sign_freeze = "account freeze 20 --name freeze --sign-to freeze.json --valid-hours 1";
     doomed.run(sign_freeze).done();
@@ -436,7 +445,7 @@ fn no_account_number_is_given_out_twice_in_three_recoveries_from_one_backup() {
 
 #[test]
 fn replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_to_them() {
-    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    let (mut doomed, runtime) = (crate::decisions::in_version_4(), Runtime::new().unwrap());
     let folder = &doomed.net.folder;
     for member in 0..3 {
         let (key, old) =
@@ -482,15 +491,14 @@ fn replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_t
 }
 
 /// Validator 0 is away while the others go back to the keys from before these members replaced theirs.
-fn halts_although_a_recovery_has_undone_the_keys_of(members: &[u16]) {
-    let mut doomed = Doomed::start();
+fn halts_although_a_recovery_has_undone_the_keys_of(mut doomed: Doomed, members: &[u16]) {
     members.iter().for_each(|&member| replace_key(&mut doomed.net, ValidatorId(member)));
     doomed.await_height(&doomed.pay_each(2..4)["height"]);
     doomed.net.processes.kill_all();
     for member in members.iter().filter(|member| **member != 0) {
         let path = |name: String| doomed.net.folder.path(name);
-        fs::rename(path(format!("old-{member}.key")), path(format!("validator-{member}/validator.key")))
-            .unwrap();
+        fs::rename(path(format!("old-{member}.key")), path(format!("{member}.key"))).unwrap();
+        crate::decisions::swap_keys(&doomed, *member);
     }
     doomed.recover(&[1, 2, 3]);
     start(&mut doomed, &[0]);
@@ -500,13 +508,18 @@ fn halts_although_a_recovery_has_undone_the_keys_of(members: &[u16]) {
 
 #[test]
 fn a_machine_that_returns_with_an_undone_key_halts() {
-    halts_although_a_recovery_has_undone_the_keys_of(&[0]);
+    halts_although_a_recovery_has_undone_the_keys_of(Doomed::start(), &[0]);
 }
 
 /// Only the decision's approvals can then show it that the old keys are the members' again.
 #[test]
 fn a_machine_halts_although_a_recovery_has_undone_every_key_that_it_knows() {
-    halts_although_a_recovery_has_undone_the_keys_of(&ALL);
+    halts_although_a_recovery_has_undone_the_keys_of(crate::decisions::in_version_4(), &ALL);
+}
+
+#[test]
+fn a_machine_halts_once_the_new_keys_have_confirmed_a_loss_that_the_old_ones_sealed() {
+    halts_although_a_recovery_has_undone_the_keys_of(Doomed::start(), &ALL);
 }
 
 /// With no trace of the first recovery, only the members know of the numbers that its chain gave out.
