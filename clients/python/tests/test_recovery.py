@@ -2,7 +2,7 @@
 
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import pytest
 from networks import VALIDATORS, Cluster, pay, pay_across_a_recovery
@@ -85,7 +85,8 @@ def back_up(cluster: Cluster, name: str) -> None:
     cluster.start(ALL)
 
 
-def recover_from(cluster: Cluster, name: str, epoch: int) -> None:
+def recover_from(cluster: Cluster, name: str, epoch: int, rekeyed: Sequence[int] = ()) -> None:
+    """The validators that are `rekeyed` run with their old keys, and have the new ones in the folder."""
     cluster.kill(ALL)
     for validator in ALL:
         shutil.rmtree(cluster.data(validator))
@@ -93,7 +94,19 @@ def recover_from(cluster: Cluster, name: str, epoch: int) -> None:
     cluster.start(ALL)
     cluster.await_epoch(epoch)
     (cluster.folder / "recover.json").unlink(missing_ok=True)
-    cluster.carry("recover", "--accept-loss")
+    if not rekeyed:
+        cluster.carry("recover", "--accept-loss")
+        return
+    cluster.run("recover propose recover.json --accept-loss")
+    for member in range(3):
+        cluster.run(f"recover approve recover.json --member {member} --accept-risk")
+    assert cluster.run("recover submit recover.json", check=False)["other_key"] == rekeyed
+    cluster.kill(rekeyed)
+    for member in rekeyed:
+        (cluster.folder / f"{member}.key").rename(cluster.folder / f"validator-{member}/validator.key")
+    cluster.start(rekeyed)
+    cluster.run("recover submit recover.json")
+    cluster.resume_members()
 
 
 def test_idle_clients_pay_just_what_a_recovery_has_undone(cluster: Cluster) -> None:

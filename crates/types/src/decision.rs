@@ -103,6 +103,13 @@ pub struct Undone {
     /// What is not taken back. It counts, and has bytes, only with a `version` from 4 on.
     #[serde(default, skip_serializing_if = "Salvage::is_empty")]
     pub salvage: Salvage,
+    /// The kept blocks whose rivals a lost chain may have certified. It counts, and has bytes, only with a `version` from 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sealed: Option<SealedBlocks>,
+    /// Only replaced keys have certified the last kept blocks, and only these members hold them, who could all be lying. It
+    /// counts as the list before does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sole_holders: Vec<ValidatorId>,
     /// These leavers have their seats again. It counts, and has bytes, only with a `version` from 5 on.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_seats: Vec<ValidatorId>,
@@ -112,6 +119,11 @@ impl Undone {
     /// The salvage, if approvals sign it.
     pub fn signed_salvage(&self) -> Option<&Salvage> {
         (self.version >= Some(FormatVersion::V4)).then_some(&self.salvage)
+    }
+
+    /// The list of sealed blocks, if approvals sign it.
+    pub fn signed_sealed(&self) -> Option<&SealedBlocks> {
+        self.sealed.as_ref().filter(|_| self.version >= Some(FormatVersion::V5))
     }
 
     /// The kept seats, if approvals sign them.
@@ -126,6 +138,10 @@ impl BorshSerialize for Undone {
         let epoch = (&self.validator_keys, &self.operator_keys, &self.protocol, &self.switch, self.version);
         BorshSerialize::serialize(&(numbers, epoch, &self.member_sets, &self.newcomers), writer)?;
         write_if(&self.signed_salvage(), writer)?;
+        write_if(
+            &(self.version >= Some(FormatVersion::V5)).then_some((&self.sealed, &self.sole_holders)),
+            writer,
+        )?;
         write_if(&self.signed_seats(), writer)
     }
 }
@@ -137,7 +153,11 @@ impl BorshDeserialize for Undone {
         let (validator_keys, operator_keys, protocol, switch, version) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (member_sets, newcomers) = BorshDeserialize::deserialize_reader(reader)?;
-        let salvage = read_if(version >= Some(FormatVersion::V4), reader)?.unwrap_or_default();
+        let salvage: Salvage = read_if(version >= Some(FormatVersion::V4), reader)?.unwrap_or_default();
+        if !salvage.suits(version) {
+            return Err(io::Error::other("the loss keeps an order that its version cannot keep"));
+        }
+        let (sealed, sole_holders) = read_if(version >= Some(FormatVersion::V5), reader)?.unwrap_or_default();
         let kept_seats = read_if(version >= Some(FormatVersion::V5), reader)?.unwrap_or_default();
         Ok(Self {
             next_account,
@@ -152,6 +172,8 @@ impl BorshDeserialize for Undone {
             member_sets,
             newcomers,
             salvage,
+            sealed,
+            sole_holders,
             kept_seats,
         })
     }
@@ -216,6 +238,7 @@ impl Decision {
             supersedes: self.undone.generations.iter().copied().take(SUPERSEDED_MAX).collect(),
             version: self.undone.version,
             salvage: self.undone.signed_salvage().cloned().unwrap_or_default(),
+            sealed: self.undone.signed_sealed().filter(|its| its.ends_with(&self.base)).cloned(),
         })
     }
 

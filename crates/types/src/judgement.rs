@@ -55,6 +55,8 @@ pub struct Progress {
 pub struct Base {
     /// The height and the hash of its newest block.
     pub newest: (Height, Digest),
+    /// The same for other blocks under it, as far as they are known.
+    pub blocks: Vec<(Height, Digest)>,
     /// Those of earlier decisions that too few have sealed.
     pub losses: Vec<Loss>,
     /// The height of the validator's highest seal, if the decision leaves that out.
@@ -167,6 +169,9 @@ impl Decision {
         }
         match found {
             Some(its) if its.newest != (base.height, base.block) => Err(Objection::OtherBlock),
+            Some(its) if self.undone.signed_sealed().is_some_and(|sealed| sealed.misstates(&its.blocks)) => {
+                Err(Objection::OtherBlock)
+            }
             Some(Base { seal_left_out: Some(height), .. }) => Err(Objection::HigherSeal { height: *height }),
             Some(its) if !its.losses.iter().all(|loss| self.may_build_on(loss)) => {
                 Err(Objection::GreaterLoss)

@@ -32,6 +32,8 @@ pub struct Config {
     pub secret: u128,
     /// The operator's word that this disk is current, in place of the last peer's answer in a crash epoch.
     pub vouched: bool,
+    /// The operator lets it copy blocks of replaced keys on the word of their few holders, where no ancestry proves them.
+    pub trusts_backups: bool,
     /// This machine's clock at the start.
     pub wall_clock: Timestamp,
 }
@@ -74,7 +76,8 @@ pub enum Input {
     /// decision, and otherwise only from validators in a standstill.
     Summoned {
         start: StartId,
-        is_approved: bool,
+        /// Present if the members have approved it.
+        approved: Option<Box<Decision>>,
         /// The chain that an approved loss keeps, if the validator has yet to come so far. It is for the links.
         kept: Option<Box<EpochChain>>,
     },

@@ -143,6 +143,14 @@ pub enum Message {
     },
     /// Answers [`Request::Eras`].
     Eras(Vec<Handoff>),
+    /// Answers [`Request::Ancestry`].
+    Ancestry {
+        height: Height,
+        descendant: Box<Header>,
+        path: Vec<Digest>,
+    },
+    /// Answers [`Request::Headers`], newest first.
+    Headers(Vec<Header>),
 }
 
 /// A committed proposal, and the newest block after it.
@@ -236,6 +244,16 @@ pub enum Request {
     /// The next few handoffs that begin eras, for an asker that knows the epochs up to `known`.
     Eras {
         known: EpochNumber,
+    },
+    /// The proof that the block at `descendant`, or else the receiver's newest, descends from the one at `height`. Since wire
+    /// version 9.
+    Ancestry {
+        height: Height,
+        descendant: Height,
+    },
+    /// The uncertified headers from the last of this proposal down. Since wire version 9.
+    Headers {
+        proposal: ProposalId,
     },
 }
 
@@ -397,6 +415,7 @@ impl Message {
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
             Self::Errand(_) | Self::Waypoints { .. } | Self::Eras(_) => Lane::Bulk,
+            Self::Ancestry { .. } | Self::Headers(_) => Lane::Bulk,
             _ => Lane::Votes,
         }
     }

@@ -67,7 +67,8 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     let taken = decision.map(|decision| (context.sources.engine)(Input::Decision(decision.into())));
     if let Some(&(_, start)) = own {
         let kept = kept.filter(|_| approved.motion.accepts_loss).map(Box::new);
-        (context.sources.engine)(Input::Summoned { start, is_approved: taken.is_ok(), kept });
+        let approved = taken.is_ok().then(|| Box::new(approved.motion.clone()));
+        (context.sources.engine)(Input::Summoned { start, approved, kept });
     }
     if let Some(Handoff { certificate, .. }) = outcome.filter(|its| its.recovery().is_some()) {
         (context.sources.engine)(Input::Decided(certificate.into()));

@@ -31,6 +31,7 @@ pub async fn run(
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
+        findings.require_sealed_listed((client, asking.net.timeout), decision).await?;
         asking.outside.require_kept((client, asking.net.timeout), &findings.epochs, decision).await?;
         findings.require_fit_to_send(decision)?;
         findings.require_approved(approved, later)?;
@@ -110,7 +111,7 @@ pub fn report(decision: &Decision, findings: &Findings) -> Report {
     text += &undone_text(decision);
     text += &restart_text(findings);
     if decision.accepts_loss {
-        text += "\nGive the undone orders and motions again before clients return: see \"After a loss\" in docs/operations/recovering.md";
+        text += "\nGive the undone orders and motions again, and then run `switchyard member resume`: see \"After a loss\" in docs/operations/recovering.md";
     }
     Report::new(
         text,

@@ -230,9 +230,9 @@ fn a_validator_that_remembers_nothing_copies_a_lone_peer_only_for_a_decision_tha
     core.follow("its disk is empty".into());
     core.now = LATER + ms(86_400_000);
     hear_attestation(&mut core, PEERS[0], true);
-    core.on_summons(Digest::ZERO, true);
+    core.on_summons(Digest::ZERO, Some(&decision(&core, &[], true)));
     assert!(!core.is_guided_by(PEERS[0]));
-    core.on_summons(core.recovery.id, true);
+    core.on_summons(core.recovery.id, Some(&decision(&core, &[], true)));
     assert!(core.is_guided_by(PEERS[0]) && core.attest(Digest::ZERO).is_none());
 }
 
@@ -244,7 +244,7 @@ fn a_decision_without_approvals_has_a_new_machine_copy_only_from_a_standstill() 
     let position = core.chain.position();
     hear(&mut core, PEERS[1], position, Lineage { stands_still: true, ..Lineage::default() });
     for (start, guides) in [(Digest::ZERO, [false; 3]), (core.recovery.id, [false, true, false])] {
-        core.on_summons(start, false);
+        core.on_summons(start, None);
         assert_eq!(PEERS.map(|peer| core.is_guided_by(peer)), guides);
     }
 }
@@ -362,7 +362,7 @@ fn no_offer_that_a_known_recovery_gave_up_reaches_the_download() {
 fn a_new_machine_hears_the_one_honest_peer_before_it_copies_a_given_up_chain() {
     let mut core = laggard(Height(1));
     core.follow("its disk is empty".into());
-    core.on_summons(core.recovery.id, false);
+    core.on_summons(core.recovery.id, None);
     let (given_up, standing, position) = (block(&core, 1, 1), recovery(&core, 9), core.chain.position());
     for now in [Time(0), Time(2_000_000), LATER] {
         core.now = now;
@@ -499,38 +499,80 @@ fn a_peer_that_does_not_answer_bears_out_no_forgery_by_replaced_keys() {
     }
 }
 
-/// Whether it copies from the first peer, which alone is ahead, if so many of the others are `silent`.
-fn copies_from_a_lone_holder(silent: usize, is_drafted: bool) -> bool {
+/// Whether it copies from the first peer, which alone is ahead and says that it stands still, if so many of the others are
+/// `silent`.
+fn copies_from_a_lone_holder(silent: usize, is_drafted: bool, trusts_backups: bool) -> bool {
     let mut core = shown_a_forgery(FormatVersion::V4);
+    let position = core.peers[PEERS[0]].position;
+    hear(&mut core, PEERS[0], position, Lineage { stands_still: true, attests: true, ..Lineage::default() });
     PEERS[1..].iter().for_each(|peer| hear_attestation(&mut core, *peer, true));
     PEERS[1..1 + silent].iter().for_each(|peer| core.on_link(*peer, None));
     if is_drafted {
-        core.on_summons(core.recovery.id, false);
+        core.on_summons(core.recovery.id, None);
     }
+    core.config.trusts_backups = trusts_backups;
     takes_the_forgery(&mut core)
 }
 
 #[test]
-fn a_lone_holder_bears_out_replaced_keys_only_if_all_the_others_are_behind() {
-    let copies = |silent| copies_from_a_lone_holder(silent, false);
+fn a_lone_holders_word_bears_out_no_replaced_keys_although_all_the_others_are_behind() {
+    for (silent, is_drafted) in [(0, false), (0, true), (1, true)] {
+        assert!(!copies_from_a_lone_holder(silent, is_drafted, false));
+    }
+}
+
+#[test]
+fn a_trusted_lone_holder_bears_out_replaced_keys_only_if_all_the_others_are_behind() {
+    let copies = |silent| copies_from_a_lone_holder(silent, false, true);
     assert_eq!([0, 1, 2].map(copies), [true, false, false]);
 }
 
 #[test]
 fn a_draft_excuses_silent_members_only_beside_a_quorum() {
-    assert_eq!([1, 2].map(|silent| copies_from_a_lone_holder(silent, true)), [true, false]);
+    assert_eq!([1, 2].map(|silent| copies_from_a_lone_holder(silent, true, true)), [true, false]);
 }
 
-/// A known issue. It hears the same if the first peer holds the last copy, and the second lies.
-#[test]
-#[should_panic(expected = "one denial did not stop it")]
-fn known_bug_a_machine_that_a_decision_names_copies_a_forgery_that_few_deny() {
+/// Blocks 1 to 4 of the chain whose first is told apart by `mark`.
+fn headers_after(core: &Core, mark: u8) -> Vec<Header> {
+    let (mut peaks, mut headers) =
+        (Peaks::default(), vec![certify(core, (Round(0), 1), Digest([mark; 32]), mark).header]);
+    peaks.add_parent(Height(1), headers[0].parent);
+    for height in (2..=4).map(Height) {
+        let parent = headers[headers.len() - 1].hash();
+        headers.push(Header {
+            height,
+            parent,
+            extensions: peaks.add_parent(height, parent),
+            ..headers[0].clone()
+        });
+    }
+    headers
+}
+
+/// Whether it copies block 1 of the chain `7` from a lone holder, which proves that its block 3 descends from that. One peer
+/// denies it. The decision builds on block 4 of the chain `kept`, and a third peer shows that header.
+fn copies_the_last_copy(kept: u8, has_proof: bool) -> bool {
     let mut core = shown_a_forgery(FormatVersion::V4);
-    core.on_summons(core.recovery.id, true);
+    let (held, base) = (headers_after(&core, 7), headers_after(&core, kept).remove(3));
+    let mut decision = decision(&core, &[], true);
+    (decision.base.height, decision.base.block) = (base.height, base.hash());
+    core.on_summons(core.recovery.id, Some(&decision));
     deny(&mut core, PEERS[1]);
+    let read = |height: Height| Ok::<_, ()>(held[height.0 as usize - 1].clone());
+    let path = held[2].ancestry_of(Height(1), read).unwrap().unwrap();
+    let proof = Message::Ancestry { height: Height(1), descendant: held[2].clone().into(), path };
+    has_proof.then(|| core.on_frame(PEERS[0], &proof.encode()));
+    core.on_frame(PEERS[0], &Message::Headers(vec![held[3].clone()]).encode());
+    core.on_frame(PEERS[2], &Message::Headers(vec![base]).encode());
     assert!(!takes_the_forgery(&mut core));
     core.now = core.corroboration.questions.values().next().unwrap().until;
-    assert!(!takes_the_forgery(&mut core), "one denial did not stop it");
+    takes_the_forgery(&mut core)
+}
+
+#[test]
+fn a_machine_that_a_decision_names_copies_from_few_holders_only_the_ancestors_of_its_base() {
+    assert!(!copies_the_last_copy(8, true) && !copies_the_last_copy(7, false), "one denial did not stop it");
+    assert!(copies_the_last_copy(7, true));
 }
 
 /// A known issue. The peers are thieves of the founding keys, and no honest validator is within reach.

@@ -38,6 +38,9 @@ impl Findings {
             format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
         };
         let mut text = self.describe(base) + &doubt.map(check).unwrap_or_default();
+        if decision.undone.sole_holders.is_empty() {
+            text += &super::forgery_text(&self.sole_holders());
+        }
         for order in self.lost_orders().iter().filter(|its| !decision.undone.salvage.orders.contains(its)) {
             text += &format!("\nnot kept    {}", order_text(order));
         }

@@ -12,6 +12,7 @@
 //! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
 //! | `keys` | Before version 5, these members' replaced validator or operator keys are in force again. |
 //! | `SEAT` | This leaver has its seat again, since the drafter gave `--keep-seat`. |
+//! | `forgery` | Only replaced keys have certified the last kept blocks, and only these members hold them. |
 //! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
 //! | `seats` | So many members are left once the leavers have retired again. |
 //! | `protocol` | A switch is undone, and this protocol runs again. |
@@ -92,9 +93,11 @@ impl Findings {
             member_sets,
             newcomers: (committee.numbers()..).map_while(key_of).collect(),
             salvage: Salvage::default(),
+            sealed: None,
+            sole_holders: Vec::new(),
             kept_seats: Vec::new(),
         };
-        self.with_salvage(undone, base)
+        self.with_sealed(self.with_salvage(undone, base), base)
     }
 
     pub(super) fn liars(&self) -> usize {
