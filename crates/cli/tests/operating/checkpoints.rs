@@ -187,6 +187,8 @@ fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced
     let forged = number(&thieves.folder.run("transfer --from 0 --to 1 --amount 1").done()["height"]);
     let (new, home) = (ValidatorId(3), thieves.folder.path("validator-3"));
     thieves.processes.kill(new);
+    // Until its peers miss it, `status` gives the height that they last heard from it.
+    thieves.folder.await_status(|status| status["validators"][3]["height"].is_null());
     fs::remove_dir_all(home.join("data")).unwrap();
     ["mark", "epochs"].iter().for_each(|file| _ = fs::remove_file(home.join(file)));
     thieves.folder.write("checkpoint.json", &honest.folder.read("checkpoint.json"));

@@ -29,7 +29,9 @@ fn validators_with_new_keys_that_have_each_lost_another_old_block_mend_each_othe
 pub fn replace_key(net: &mut Net, member: ValidatorId) {
     let key = net.processes.folder(member).join("validator.key");
     net.folder.run("keygen --out next.key").done();
-    net.folder.run(&format!("validator rekey --member {member} --new-key next.key")).done();
+    net.folder
+        .run(&format!("validator rekey --member {member} --new-key next.key --checkpoint stored.json"))
+        .done();
     net.processes.kill(member);
     fs::rename(&key, net.folder.path(format!("old-{member}.key"))).unwrap();
     fs::rename(net.folder.path("next.key"), key).unwrap();
@@ -74,12 +76,18 @@ fn recover_from_a_standstill_before_new_keys(size: u16, are_new_machines: bool) 
     assert!(rows(&status).iter().all(has_copied), "they are told to change keys before they have the chain");
 
     net.processes.kill(ValidatorId(1));
-    fs::rename(net.folder.path("old-1.key"), net.folder.path("validator-1/validator.key")).unwrap();
+    let [key, new] = ["validator-1/validator.key", "new-1.key"].map(|name| net.folder.path(name));
+    fs::rename(&key, &new).unwrap();
+    fs::rename(net.folder.path("old-1.key"), &key).unwrap();
     net.processes.start(ValidatorId(1)).unwrap();
     net.folder.await_status(|_| net.folder.run(propose).exit == 0);
     (0..size).for_each(|n| {
         _ = net.folder.run(&format!("recover approve decision.json --accept-risk --member {n}")).done()
     });
+    net.folder.run("recover submit decision.json --timeout 100").fails(3, "with their new keys: 1");
+    net.processes.kill(ValidatorId(1));
+    fs::rename(new, key).unwrap();
+    net.processes.start(ValidatorId(1)).unwrap();
     net.folder.run("recover submit decision.json --timeout 100").done();
     assert_eq!(net.folder.run("balance 1").done()["balance"], 101);
 }
@@ -97,7 +105,7 @@ fn new_machines_copy_from_a_standstill_before_they_go_back_to_old_keys() {
 
 /// The only disk stands still between two switches, and before two new operator keys. It shows all their handoffs.
 #[test]
-fn a_recovery_from_a_standstill_names_what_lay_beyond_the_hole_and_takes_the_old_operator_keys() {
+fn a_recovery_from_a_standstill_names_what_lay_beyond_the_hole_and_takes_the_new_operator_keys() {
     let net = &mut Net::start(100);
     let folder = &net.folder;
     folder.run("switch now --to hotstuff --in-blocks 3").done();
@@ -121,7 +129,9 @@ fn a_recovery_from_a_standstill_names_what_lay_beyond_the_hole_and_takes_the_old
     await_stall_from(folder, &ALL, &kept);
     let undone = &folder.run("recover propose decision.json --accept-loss").done()["undone"];
     assert_eq!((&undone["protocol"], &undone["operator_keys"]), (&json!("hotstuff"), &json!([2, 3])));
-    approve(folder, "recover approve decision.json");
+    for signer in ["--member 0", "--key 2.key", "--key 3.key"] {
+        folder.run(&format!("recover approve decision.json --accept-risk {signer}")).done();
+    }
     folder.run("recover submit decision.json --timeout 100").done();
     assert_eq!(folder.run("balance 1").done()["balance"], 101);
 }
