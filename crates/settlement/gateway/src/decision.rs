@@ -18,34 +18,15 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
         [] => Vec::new(),
         bytes => borsh::from_slice(bytes).map_err(malformed)?,
     };
-    let memory = &context.sources.memory;
-    // It keeps a decision that it finds approved.
-    let verify = |held: &EpochChain, kept: &EpochChain, lost: Option<&EpochChain>| {
-        let decision = memory.with_knowledge(held, lost, |knowledge| {
-            let unapproved = |error| {
-                (
-                    Cause::Unauthorised,
-                    format!("the newest operator keys that it knows do not approve the decision: {error}"),
-                )
-            };
-            let refused = |objection| (Cause::Conflict, format!("the decision is refused: {objection}"));
-            let decision = approved.verify(kept, &knowledge, &later).map_err(unapproved)?;
-            decision.judge(&knowledge).map(|()| decision).map_err(refused)
-        })?;
-        let approvals = [&approved.approvals[..], &later].concat();
-        memory.note_decision(approved.with_approvals(&approvals, &kept.electorate()));
-        Ok::<_, (Cause, String)>(decision)
-    };
     let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
-    let (held, shown) = context
-        .shown
-        .lock()
-        .take(&context.sources.genesis, &handoffs, own.map_or(&[][..], |_| &request.handoffs))
+    let page = own.map_or(&[][..], |_| &request.handoffs);
+    let chains = context.shown.lock().take(&context.sources.genesis, &handoffs, page);
+    let (held, shown) = chains
         .map_err(|error| context.refusal(Cause::Malformed, format!("the handoffs do not hold: {error}")))?;
     let lost = context.shown.lock().lost_for(&approved, &later, shown.as_ref());
     let verify = |held: &EpochChain, kept: &EpochChain| {
-        verify(held, kept, None)
-            .or_else(|refusal| lost.as_ref().map_or(Err(refusal), |lost| verify(held, kept, Some(lost))))
+        let by = |lost| admit(context, (&approved, &later), held, kept, lost);
+        by(None).or_else(|refusal| lost.as_ref().map_or(Err(refusal), |lost| by(Some(lost))))
     };
     let mut decision = verify(&held, &held);
     // A decision whose base has changed the members goes on to end the next epoch too, on the approvals that it had before.
@@ -80,6 +61,28 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
         return Err(context.refusal(Cause::Conflict, "this validator holds a higher certificate"));
     }
     taken.map(|()| RecoverReply {}).map_err(|(cause, detail)| context.refusal(cause, detail))
+}
+
+/// Stores a decision that the members of the `kept` chain have approved, if it covers all that is known beyond the `held` one.
+fn admit(
+    context: &Context,
+    (approved, later): (&Approved<Decision>, &[(ValidatorId, Signature)]),
+    held: &EpochChain,
+    kept: &EpochChain,
+    lost: Option<&EpochChain>,
+) -> Result<Verified<Decision>, (Cause, String)> {
+    let memory = &context.sources.memory;
+    let unapproved =
+        |error| format!("the newest operator keys that it knows do not approve the decision: {error}");
+    let refused = |objection| (Cause::Conflict, format!("the decision is refused: {objection}"));
+    let decision = memory.with_knowledge(held, lost, |knowledge| {
+        let verified = approved.verify(kept, &knowledge, later);
+        let decision = verified.map_err(|error| (Cause::Unauthorised, unapproved(error)))?;
+        decision.judge(&knowledge).map(|()| decision).map_err(refused)
+    })?;
+    let approvals = [&approved.approvals[..], later].concat();
+    memory.note_decision(approved.with_approvals(&approvals, &kept.electorate()));
+    Ok(decision)
 }
 
 /// The chains that decisions have needed so far. Anybody can send one, so each handoff is checked only once.
@@ -120,7 +123,8 @@ impl Shown {
     ) -> Option<EpochChain> {
         let approvals = [approvals, later].concat();
         let approvers = |chain: &EpochChain| {
-            chain.electorate().approvers(motion, Generation::first(chain.network()), &approvals).len()
+            let electorate = motion.electorate_on(&chain.before(motion.epoch), chain);
+            electorate.approvers(motion, Generation::first(chain.network()), &approvals).len()
         };
         if let Some(shown) = shown
             && self.lost.as_ref().is_none_or(|lost| approvers(shown) > approvers(lost))

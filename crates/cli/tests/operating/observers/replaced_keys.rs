@@ -63,9 +63,10 @@ fn one_sources_poor_copy_of_a_decision_does_not_keep_an_observer_from_halting() 
     observer.await_exit().fails(2, "a recovery has given up");
 }
 
-/// A known issue. Only replaced keys seal and approve the loss, as their thieves could. Validator 3 was away.
+/// A known issue. Only replaced keys seal and approve the loss, as their thieves could. Validator 3 was away. The
+/// reader has never known the later keys, and asks the validators.
 #[test]
-#[should_panic(expected = "[false, false, false] have noticed")]
+#[should_panic(expected = "[false, false, true] have noticed")]
 fn known_bug_nobody_notices_a_loss_whose_drafter_knew_nothing_of_the_later_keys() {
     let (mut doomed, restored) = (Doomed::start(), &ALL[..3]);
     let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
