@@ -24,6 +24,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
 - [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
 - [A liar with no script](decisions/a-liar-with-no-script.md)
+- [A loss keeps every new key, and retired keys prove no recovery](decisions/retired-keys-prove-no-recovery.md)
 - [A loss lists the blocks that were only sealed](decisions/a-loss-lists-its-sealed-blocks.md)
 - [A loss suspends every member's accounts](decisions/suspension-after-a-loss.md)
 - [A message without a copy](decisions/a-message-without-a-copy.md)
