@@ -2,7 +2,7 @@
 
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import pytest
 from networks import VALIDATORS, Cluster, pay, pay_across_a_recovery
@@ -85,7 +85,8 @@ def back_up(cluster: Cluster, name: str) -> None:
     cluster.start(ALL)
 
 
-def recover_from(cluster: Cluster, name: str, epoch: int) -> None:
+def recover_from(cluster: Cluster, name: str, epoch: int, rekeyed: Sequence[int] = ()) -> None:
+    """The validators that are `rekeyed` run with their old keys, and have the new ones in the folder."""
     cluster.kill(ALL)
     for validator in ALL:
         shutil.rmtree(cluster.data(validator))
@@ -93,7 +94,19 @@ def recover_from(cluster: Cluster, name: str, epoch: int) -> None:
     cluster.start(ALL)
     cluster.await_epoch(epoch)
     (cluster.folder / "recover.json").unlink(missing_ok=True)
-    cluster.carry("recover", "--accept-loss")
+    if not rekeyed:
+        cluster.carry("recover", "--accept-loss")
+        return
+    cluster.run("recover propose recover.json --accept-loss")
+    for member in range(3):
+        cluster.run(f"recover approve recover.json --member {member} --accept-risk")
+    assert cluster.run("recover submit recover.json", check=False)["other_key"] == rekeyed
+    cluster.kill(rekeyed)
+    for member in rekeyed:
+        (cluster.folder / f"{member}.key").rename(cluster.folder / f"validator-{member}/validator.key")
+    cluster.start(rekeyed)
+    cluster.run("recover submit recover.json")
+    cluster.resume_members()
 
 
 def test_idle_clients_pay_just_what_a_recovery_has_undone(cluster: Cluster) -> None:
@@ -187,7 +200,7 @@ def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(clust
     assert_goes_back(kept, oldest)
 
 
-def test_a_running_client_follows_the_members_back_to_replaced_keys(cluster: Cluster) -> None:
+def test_a_running_client_follows_a_loss_that_replaced_keys_have_sealed(cluster: Cluster) -> None:
     network, folder = cluster.network, cluster.folder
     back_up(cluster, "old")
     for member in range(3):
@@ -203,7 +216,8 @@ def test_a_running_client_follows_the_members_back_to_replaced_keys(cluster: Clu
     with Client(network) as client:
         assert client.submit(pay(client, network, Transfer(0, 7, 500)))
         for member in range(3):
+            (folder / f"validator-{member}/validator.key").rename(folder / f"{member}.key")
             (folder / f"{member}.old").rename(folder / f"validator-{member}/validator.key")
-        recover_from(cluster, "old", epoch=1)
+        recover_from(cluster, "old", epoch=1, rekeyed=[0, 1, 2])
         assert pay_across_a_recovery(client, network, Transfer(0, 7, 1)).outcomes == ("settled",)
         assert client.account(7).balance == 10**9 + 1

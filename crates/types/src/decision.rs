@@ -86,7 +86,7 @@ pub struct Undone {
     /// One of those chains has come to a crash epoch, in which a majority could go on. So it takes
     /// [an exit quorum](Committee::exit_quorum) to go back into a Byzantine epoch.
     pub crash_epoch: bool,
-    /// The members whose keys lost blocks have replaced. The old keys seal and approve the decision.
+    /// The members whose keys lost blocks have replaced. The old keys seal the decision.
     pub validator_keys: Vec<ValidatorId>,
     pub operator_keys: Vec<ValidatorId>,
     /// A switch has left it, and it runs again.
@@ -110,6 +110,9 @@ pub struct Undone {
     /// counts as the list before does.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sole_holders: Vec<ValidatorId>,
+    /// These leavers have their seats again. It counts, and has bytes, only with a `version` from 5 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_seats: Vec<ValidatorId>,
 }
 
 impl Undone {
@@ -122,6 +125,11 @@ impl Undone {
     pub fn signed_sealed(&self) -> Option<&SealedBlocks> {
         self.sealed.as_ref().filter(|_| self.version >= Some(FormatVersion::V5))
     }
+
+    /// The kept seats, if approvals sign them.
+    pub fn signed_seats(&self) -> Option<&Vec<ValidatorId>> {
+        (self.version >= Some(FormatVersion::V5)).then_some(&self.kept_seats)
+    }
 }
 
 impl BorshSerialize for Undone {
@@ -133,7 +141,8 @@ impl BorshSerialize for Undone {
         write_if(
             &(self.version >= Some(FormatVersion::V5)).then_some((&self.sealed, &self.sole_holders)),
             writer,
-        )
+        )?;
+        write_if(&self.signed_seats(), writer)
     }
 }
 
@@ -149,6 +158,7 @@ impl BorshDeserialize for Undone {
             return Err(io::Error::other("the loss keeps an order that its version cannot keep"));
         }
         let (sealed, sole_holders) = read_if(version >= Some(FormatVersion::V5), reader)?.unwrap_or_default();
+        let kept_seats = read_if(version >= Some(FormatVersion::V5), reader)?.unwrap_or_default();
         Ok(Self {
             next_account,
             next_member,
@@ -164,6 +174,7 @@ impl BorshDeserialize for Undone {
             salvage,
             sealed,
             sole_holders,
+            kept_seats,
         })
     }
 }

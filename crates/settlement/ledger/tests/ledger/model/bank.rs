@@ -19,6 +19,11 @@ pub struct Bank {
     pub forgotten: BTreeMap<Digest, HoldRecord>,
     /// The deals that had a record at the last loss.
     pub stale: Vec<HoldRecord>,
+    /// The line that has placed each hold, and the version then.
+    pub placings: BTreeMap<HoldId, (Line, FormatVersion)>,
+    pub version: FormatVersion,
+    /// The parties that cannot begin a deal in this submission.
+    pub nameless: Vec<AccountId>,
     pub suspended: ValidatorSet,
     capacity: Capacity,
     height: Height,
@@ -43,6 +48,9 @@ impl Bank {
         let (fences, records, forgotten, height, now) = Default::default();
         Self {
             stale: Vec::new(),
+            nameless: Vec::new(),
+            placings: BTreeMap::new(),
+            version: genesis.format_version(),
             suspended: ValidatorSet::default(),
             accounts: genesis.accounts.clone(),
             currencies,
@@ -148,10 +156,12 @@ impl Bank {
                 let kind = HoldKind::Hold { payer: from, payee: to, amount, state: HoldState::Open };
                 self.record(&[(id, kind)], from, until, is_named)?;
                 self.reserve(from, amount);
+                self.placings.insert(id, (line.to_line(), self.version));
                 return Ok(Held);
             }
             Operation::Accept { hold, held } => {
                 self.check_open(&hold, (from, to, held))?;
+                self.check_labels(&hold, line)?;
                 self.check_parties(from, to, amount)?;
                 unless(self.currency_of(from).paused || self.is_suspended(from), Paused)?;
                 unless(self.is_suspended(to), Paused)?;
@@ -161,6 +171,7 @@ impl Bank {
             }
             Operation::Reject { hold, reason } => {
                 self.check_open(&hold, (from, to, amount))?;
+                self.check_labels(&hold, line)?;
                 unless(self.is_suspended(to), Paused)?;
                 self.end_hold(&hold, HoldState::Rejected { reason });
                 return Ok(Released);
@@ -233,6 +244,8 @@ impl Bank {
         unless(until.0 > self.now + 31 * DAY, DeadlineTooFar)?;
         let (signer, is_long) = (*self.account(by), until.0 > self.now + 300 * SECOND);
         let [pooled, own] = [true, false].map(|is_pooled| self.room(signer, is_long, is_pooled, new.len()));
+        let is_deal = |(_, kind): &(_, _)| matches!(kind, HoldKind::Deal { .. });
+        unless(new.iter().any(is_deal) && self.nameless.contains(&by), TooManyHolds)?;
         for &(id, kind) in new {
             let room = pooled.or(own).ok_or(TooManyHolds)?;
             let record = HoldRecord { id, until, placed: self.height, ended: None, room, is_named, kind };
@@ -262,6 +275,14 @@ impl Bank {
         unless(matches!(state, HoldState::Accepted { .. }), AlreadyAccepted)?;
         unless(matches!(state, HoldState::Rejected { .. }), AlreadyRejected)?;
         unless(record.until.0 < self.now, DeadlinePassed)
+    }
+
+    fn check_labels(&self, id: &HoldId, answer: LineRef) -> Result<(), Outcome> {
+        let (placed, version) = &self.placings[id];
+        let [own, its] = [answer.detail, &placed.detail].map(|its| (its.tag, its.digest, its.is_return));
+        let may_be_blank = *version < FormatVersion::V5 && own == (None, None, false);
+        let has_reference = ["", &placed.transfer.reference].contains(&&*answer.transfer.reference);
+        unless(*version >= FormatVersion::V4 && !(has_reference && (own == its || may_be_blank)), UnknownHold)
     }
 
     /// Gives all of the money back to the payer.
@@ -344,7 +365,13 @@ impl Bank {
                 HoldKind::Deal { .. } => self.advance(&id, 0, DealState::Expired, false),
                 HoldKind::Hold { payer, payee, amount, .. } => {
                     self.end_hold(&id, HoldState::Expired);
-                    releases.push(Release { payer, payee, amount, hold: id });
+                    let (line, version) = &self.placings[&id];
+                    let labels = if *version >= FormatVersion::V5 {
+                        HoldLabels::of(line.as_ref())
+                    } else {
+                        HoldLabels::BLANK
+                    };
+                    releases.push(Release { payer, payee, amount, hold: id, labels });
                 }
                 HoldKind::Share { account, amount } => {
                     self.records.remove(&id);
@@ -354,6 +381,7 @@ impl Bank {
                         payee: account,
                         amount,
                         hold: share_id(id, account),
+                        labels: HoldLabels::BLANK,
                     });
                 }
             }
