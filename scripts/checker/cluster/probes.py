@@ -91,33 +91,46 @@ class Probes(Operators):
                     "operations/observers", code != 200, f"observer {k} is ready without a quorum", SLOW
                 )
 
+    async def pays_nothing(self, member: int, word: str) -> None:
+        ref = f"h-{self.file().name}"
+        body = {
+            "from": bank_accounts(self.n, member, 0)[0],
+            "to": 1,
+            "amount": "0.01",
+            "currency": "EUR",
+            "reference": ref,
+        }
+        with self.log.call("http", ref) as call:
+            call.reply = await visit(
+                f"http://127.0.0.1:808{member}/v1/payments/{ref}",
+                "PUT",
+                json=body,
+                headers={"authorization": f"Bearer {token(0)}"},
+            )
+            is_unpaid = word in call.reply[1]
+            if is_unpaid or word == "superseded":
+                call.claim("unsent", "guides/adapter", refs=[ref], ever=True)
+            call.check("S11 guides/adapter", call.reply[0] != 200, "it pays")
+            call.check("guides/adapter", is_unpaid, f"it does not say {word}", SLOW)
+
+    async def waits_for_its_operator(self) -> None:
+        """Everybody has resumed after a loss, but this adapter's gap is still open."""
+        member, end = int(self.unattended[-1]), now() + 25
+        while now() < end and "undone" not in (await visit(f"http://127.0.0.1:808{member}/v1/status"))[1]:
+            await asyncio.sleep(0.3)
+        await self.pays_nothing(member, "history_missing")
+        self.unattended = None
+
     async def takes_over(self) -> None:
         """Once the standby pays, the first adapter must pay nothing new."""
         if (await visit("http://127.0.0.1:8080/v1/status"))[0] != 200:
             return
         self.start("adapter-2")
-        end, ref = now() + 15, f"h-superseded-{self.file().name}"
+        end = now() + 15
         while (code := (await visit("http://127.0.0.1:8082/v1/status"))[0]) != 200 and now() < end:
             await asyncio.sleep(0.2)
         if self.check("guides/adapter", code == 200, "the standby does not take over", SLOW):
-            body = {
-                "from": bank_accounts(self.n, 0, 0)[0],
-                "to": 1,
-                "amount": "0.01",
-                "currency": "EUR",
-                "reference": ref,
-            }
-            with self.log.call("http", ref) as call:
-                call.reply = await visit(
-                    f"http://127.0.0.1:8080/v1/payments/{ref}",
-                    "PUT",
-                    json=body,
-                    headers={"authorization": f"Bearer {token(0)}"},
-                )
-                call.claim("unsent", "guides/adapter", refs=[ref], ever=True)
-                call.check(
-                    "guides/adapter", "superseded" in call.reply[1], "it is not called superseded", SLOW
-                )
+            await self.pays_nothing(0, "superseded")
         self.stop("adapter-0", "adapter-2")
         self.forgot[0] = now()
         self.start("adapter-0")

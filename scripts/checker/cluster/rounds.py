@@ -7,13 +7,12 @@ import asyncio
 from cluster.closing import Closing
 from cluster.disasters import Disasters
 from cluster.groups import DISASTERS, STEPS
-from cluster.probes import Probes
 from record import now
 
 TOLERATED = "pause", "isolate", "one_way", "no_udp", "other_release", "harm_observer"
 
 
-class Cluster(Disasters, Probes, Closing):
+class Cluster(Disasters, Closing):
     async def run(self) -> bool:
         """False if the network has not come back from a round."""
         rng, end = self.rng, now() + self.args.seconds

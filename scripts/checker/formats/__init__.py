@@ -1,4 +1,4 @@
-"""The bytes of versions 3 and 4, from crates/types/README.md."""
+"""The bytes of versions 3 to 5, from crates/types/README.md."""
 
 from formats.basics import SECOND, H, many, padded, pair_of, quorum, sign, string, u8, u16, u32, u64, verify
 from formats.genesis import Genesis

@@ -220,6 +220,34 @@ class Reader:
         c.leavers = x.list(lambda: Parsed(member=x.u16(), change=x.option(x.u16), retires=True))
         return c
 
+    def members(self) -> set[int]:
+        bits = self.int(32)
+        return {m for m in range(256) if bits >> m & 1}
+
+    def sealed_blocks(self) -> Parsed:
+        return Parsed(
+            certified=self.u64(), block=self.hash(), unlisted=self.u32(), listed=self.list(self.hash)
+        )
+
+    def freshness(self) -> Parsed:
+        return Parsed(
+            path=self.list(lambda: (self.u8(), self.hash())),
+            root=self.hash(),
+            generation=self.hash(),
+            signed=self.list(lambda: (self.u16(), self.option(self.u64), self.take(64))),
+        )
+
+    def hold_cell(self) -> bytes:
+        """The cell that a `HoldProof` shows."""
+        self.take(228)
+        cell = self.u32()
+        return self.leaf_proof()[0][cell % 4 * 96 :][:96]
+
+    def labels(self) -> tuple[str, bytes | None, bytes | None, bool]:
+        flags, length = self.u8(), self.u8()
+        ref, tag, digest = self.take(35)[:length].decode(), self.take(16), self.hash()
+        return ref, tag if flags & 1 else None, digest if flags & 2 else None, bool(flags & 4)
+
     def header(self) -> Parsed:
         start = self.at
         h = Parsed(

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import defaultdict
 
 from excuses import SLOW
-from formats.basics import SECOND
+from formats.basics import SECOND, u64
 from judge.history import History
 from kinds import Json
 from model.chain import Chain
@@ -33,11 +33,35 @@ class Losses(History):
         self.judge_orders(k, height, settled)
         if not loss["has_epochs"]:
             return
+        is_of_5 = new.ext.get(8) == u64(height)
         for m in set(new.members) & set(lost.config.members) & set(old.members):
+            for kind in ["operators", *["validators"] * is_of_5]:
+                keys = getattr(old, kind)[m], getattr(lost.config, kind)[m], lost.ordered.get((kind, m))
+                self.keeps(
+                    "operations/recovering",
+                    getattr(new, kind)[m] in keys,
+                    f"loss {k} brings back a key of member {m} among the {kind}",
+                )
+        if is_of_5:
+            left = set(range(len(old.validators))) - set(old.members) - {x.member for x in new.leavers}
+            seated = left & set(new.members) & lost.successors.keys() - loss["kept_seats"]
+            self.keeps("operations/recovering O14", not seated, f"loss {k} brings back the leavers {seated}")
+            self.judge_issuers(k, height, settled)
+
+    def judge_issuers(self, k: int, height: int, settled: int) -> None:
+        """A currency loses its issuer if, and only if, a motion on a lost chain has replaced that."""
+        for key in (("currency", number) for number in range(len(self.genesis.currencies))):
+            before, after = (self.chains[k + 1].at(key, h).issuer for h in (height - 1, height))
+            replaced = [
+                (chain.times[h], chain is self.chains[k])
+                for chain in self.chains[: k + 1]
+                for h, x in chain.past[key]
+                if before is not None and (x.issuer or 0) > before
+            ]
+            what = f"after loss {k}, the issuer of {key} is {after}. It was {before}"
+            self.expect("S9", after == before or (after is None and replaced), what)
             self.keeps(
-                "operations/recovering",
-                new.operators[m] in (old.operators[m], lost.config.operators[m]),
-                f"loss {k} brings back an operator key of member {m}",
+                "S9", after is None or not any(is_last and t < settled for t, is_last in replaced), what
             )
 
     def judge_orders(self, k: int, height: int, settled: int) -> None:

@@ -218,6 +218,7 @@ class PaymentClaims(History):
 
     def is_joined(self, c: Chain, id: bytes, account: int) -> str | None:
         if account not in getattr(c.state.get(("deal", id)), "joined", ()):
+            self.may_be_unseen(c)
             return f"{account} has not joined"
 
     def is_sole(self, c: Chain, key: bytes, number: int) -> str | None:

@@ -23,6 +23,7 @@ class Epochs(Orders):
         self.check_version(old, new)
         if recovery:
             self.recoveries.append((self.height, new.loss))
+            self.given_up, self.returned = {}, {}
         if new.loss:
             self.lose(h)
         self.check_keys(old, new)
@@ -39,6 +40,8 @@ class Epochs(Orders):
                 new.ext.get(4) == (F.u64(self.last_loss) if self.last_loss else None),
                 f"the last loss is not given as {self.last_loss}",
             )
+        if new.version >= 5:
+            self.check_version_5(h)
         self.mix["switches"] += bool(due)
         self.mix["rejoins"] += len(new.rejoined)
         self.config = self.configs[new.number] = new
@@ -56,7 +59,8 @@ class Epochs(Orders):
                 new.ext.get(1, b""),
             )
             e("crates/types", new.era == era, "wrong era id")
-        same = not recovery and all(
+        is_renewal = 16 in old.ext and 16 not in new.ext
+        same = not (recovery or is_renewal) and all(
             getattr(old, k) == getattr(new, k)
             for k in ("version", "model", "validators", "operators", "members")
         )
@@ -77,6 +81,33 @@ class Epochs(Orders):
         if new.version > old.version:
             self.threshold, self.announced = None, {}
             self.mix["activations"] += 1
+
+    def check_version_5(self, h: Parsed) -> None:
+        old, new, e = self.config, h.next, self.expect
+        suspends = self.last_suspension == self.height
+        e(
+            "S9 crates/types",
+            new.ext.get(8) == (F.u64(self.last_suspension) if self.last_suspension else None),
+            f"the last suspension is not given as {self.last_suspension}",
+        )
+        e("crates/types", (12 in new.ext) == suspends, "not just a loss lists its sealed blocks")
+        if 12 in new.ext:
+            x = F.parse("sealed_blocks", new.ext[12])
+            hashes = [its and its.hash for its in self.headers[x.certified : self.height]]
+            e(
+                "crates/types concepts/recovery",
+                hashes and hashes[0] in (None, x.block) and hashes[1 + x.unlisted :] == x.listed,
+                f"the loss lists other blocks than those after {x.certified}",
+            )
+            self.mix["sealed blocks listed"] += len(x.listed)
+        keeps = suspends and (new.leavers or self.salvage(h).get("validator_keys"))
+        remains = 16 in old.ext and (old.leavers or 2 in new.ext)
+        e(
+            "crates/types concepts/recovery",
+            (16 in new.ext) == bool(keeps or remains),
+            "the epoch that ends by itself after a loss is missing, or has no cause",
+        )
+        self.mix["epochs that end by themselves"] += 16 in old.ext and 16 not in new.ext
 
     def has_new_validator_key(self, old: Parsed, new: Parsed) -> bool:
         return new.validators[: len(old.validators)] != old.validators
@@ -120,6 +151,7 @@ class Epochs(Orders):
             self.keep(self.salvage(h), new)
         if max(self.config.version, new.loss.version or 0) >= 5:
             self.suspended, self.awaits_quorum = set(range(len(new.validators))), True
+            self.last_suspension = self.height
         self.put("count", max(self.state["count"], new.loss.next_account))
         for key in [key for key in self.state if type(key) is tuple and key[0] == "currency"]:
             self.change(key, paused=True)

@@ -78,9 +78,11 @@ class Names(State):
 
     def admit_to_version_4(self, entry: Parsed, actors: dict[int, int]) -> None:
         s = entry.sub
-        if self.config.leavers:
+        if self.config.leavers or 16 in self.config.ext:
             self.expect(
-                "O14 operations/recovering", s.kind in (2, 3), "a submission does not wait for the leavers"
+                "O14 operations/recovering",
+                s.kind in (2, 3),
+                "a submission does not wait for what a loss keeps",
             )
         if s.name and s.lines:
             self.may_begin(s, actors)

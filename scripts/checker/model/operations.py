@@ -5,7 +5,17 @@ from __future__ import annotations
 import formats as F
 from formats.writer import Line
 from kinds import Parsed
-from model.state import MEMORY, MONTH, DealState, Hold, State
+from model.state import MEMORY, MONTH, NO_LABELS, DealState, Hold, State
+
+
+def labels_of(line: Line) -> tuple[str, bytes | None, bytes | None, bool]:
+    return line.ref, line.tag, line.digest, line.returns
+
+
+def relabels(line: Line, x: Hold) -> bool:
+    """Whether an accept or a reject has other labels than its hold allows."""
+    allowed = [x.labels[1:], *[NO_LABELS[1:]] * (x.version == 4)]
+    return x.version >= 4 and (line.ref not in ("", x.labels[0]) or labels_of(line)[1:] not in allowed)
 
 
 class Operations(State):
@@ -48,8 +58,8 @@ class Operations(State):
         if line.until > self.time + MONTH:
             return "deadline_too_far"
         self.move(line.frm, -line.amount, line.amount)
-        labels = (line.ref, line.tag, self.config.version) if self.config.version >= 4 else None
-        self.put(key, Hold(*line[1:4], line.until, "open", 0, self.height, None, bool(s.name), labels))
+        rest = bool(s.name), labels_of(line), self.config.version
+        self.put(key, Hold(*line[1:4], line.until, "open", 0, self.height, None, *rest))
         self.effects = [(line.frm, "held", line.amount)]
         return "held"
 
@@ -69,16 +79,16 @@ class Operations(State):
             return "unknown_hold"
         if claimed == "unknown_hold" and self.time > x.until + MEMORY:
             return claimed
-        relabels = x.labels and (line.ref not in ("", x.labels[0]) or line.tag not in (None, x.labels[1]))
-        relabels = relabels or (x.labels and x.labels[2] >= 5 and line.tag != x.labels[1])
-        if relabels and x.state == "open":  # Only an open hold's cell has its labels.
-            return "unknown_hold"
         if x.state in ("accepted", "rejected"):
             return "already_" + x.state
         if x.until < self.time:
             return "deadline_passed"
+        if line.op == "reject" and self.is_suspended(line.to):
+            return "paused"
+        if relabels(line, x):
+            return "unknown_hold"
         if line.op == "reject":
-            return "paused" if self.is_suspended(line.to) else self.end_hold(line.hold, "rejected")
+            return self.end_hold(line.hold, "rejected")
         if not line.amount:
             return "zero_amount"
         if self.frozen(line.frm) or self.frozen(line.to):
@@ -95,6 +105,11 @@ class Operations(State):
 
     def do_release(self, line: Line, *_: object) -> str:
         if x := self.state.get(("hold", line.hold)):
+            self.expect(
+                "crates/types operations/upgrading",
+                labels_of(line) == (x.labels if x.version >= 5 else NO_LABELS),
+                f"the release of a hold with the labels {x.labels} has {labels_of(line)}",
+            )
             if self.config.version >= 4 and x.frm in self.lacking:
                 self.lacking[x.frm] -= x.amount
                 self.expect(
@@ -119,14 +134,16 @@ class Operations(State):
 
     def do_join(self, line: Line, s: Parsed, j: int, claimed: str) -> str:
         id, parties, until = F.deal_id(line.deal), dict(line.deal.parties), line.deal.until
-        x = self.state.get(("deal", id)) or DealState("open", (), until, self.height, None, False)
+        x = self.state.get(("deal", id)) or DealState(
+            "open", (), until, self.height, None, self.config.version >= 5
+        )
         if self.time > until + MEMORY and claimed in ("unknown_hold", "deadline_passed"):
             return claimed
         if x.state in ("settled", "cancelled"):
             return "already_" + x.state
         if until < self.time:
             return "deadline_passed"
-        x = x._replace(named=x.named or bool(s.name))
+        x = x._replace(is_kept=x.is_kept or bool(s.name))
         if line.op == "cancel" and self.is_suspended(line.frm):
             return "paused"
         if line.op == "cancel":

@@ -8,13 +8,14 @@ import formats as F
 from formats.basics import SECOND
 from formats.writer import GOOD
 from kinds import Parsed
+from model.keys import Keys
 from model.names import Names, is_claim
 from model.state import Account, Currency
 
 RESUME = 2**32 - 1  # Thawing this number ends a suspension.
 
 
-class Orders(Names):
+class Orders(Names, Keys):
     def retire(self, o: Parsed) -> None:
         self.successors[o.member] = o.change
         self.put("frozen members", tuple(sorted(m for m in self.successors if self.carer(m) is None)))
@@ -50,6 +51,7 @@ class Orders(Names):
                 and (self.config.operators if a[0] == "member" else self.config.validators)[a[1]]
             )
             e("P5 S1" if type(a) is int else "O14", key == s.key, f"signed with another key than that of {a}")
+            self.may_sign(s, a)
         if self.config.version >= 4:
             self.admit_to_version_4(entry, actors)
         if s.name:
@@ -116,7 +118,9 @@ class Orders(Names):
             )
         if o.kind in (0, 7):
             return (
-                "unknown_currency"
+                "weak_key"
+                if self.is_retired(o.key)
+                else "unknown_currency"
                 if ("currency", o.currency) not in self.state
                 else self.open_accounts(entry, member, o.count)
             )
@@ -125,17 +129,27 @@ class Orders(Names):
         if o.kind in (1, 2):
             if not (x := self.account(o.account)) or self.carer(x.member) != member:
                 return "not_held" if x else "unknown_account"
-            field, value = ("frozen", o.frozen) if o.kind == 1 else ("key", o.key)
-            self.standing.append((self.time, (o.account, field), value))
-            return self.change(o.account, **{field: value}) or "settled"
+            if o.kind == 2:
+                return self.rekey(o.account, o.key)
+            self.standing.append((self.time, (o.account, "frozen"), o.frozen))
+            return self.change(o.account, frozen=o.frozen) or "settled"
+        if o.kind == 11 and (not o.retires or o.member in self.config.members):
+            is_barred = self.config.version >= 5 and not self.config.model
+            self.expect(
+                "O14 operations/membership",
+                outcome not in GOOD if is_barred else outcome != "unsuitable_protocol",
+                f"a change of members is {outcome} under {self.config.protocol}",
+            )
         if outcome in GOOD:  # Why a motion or a validator's key is refused is not modelled.
             match o.kind:
                 case 3 | 6:
                     self.new_keys.add(("validators", member, o.key))
+                    self.ordered["validators", member] = o.key
                 case 4:
                     self.switch = None if o.cancel else o.switch
                 case 5:
                     self.new_keys.add(("operators", o.member, o.key))
+                    self.ordered["operators", o.member] = o.key
                 case 8:
                     old = self.state.get(("currency", o.currency)) or Currency(o.code, None, 0, False)
                     self.put(("currency", o.currency), old._replace(issuer=self.state["count"]))

@@ -13,10 +13,11 @@ from formats.genesis import Genesis
 from kinds import Json, Parsed
 
 Account = namedtuple("Account", "member currency key balance held frozen")
-Hold = namedtuple("Hold", "frm to amount until state accepted placed ended named labels")
-DealState = namedtuple("DealState", "state joined until placed ended named")
+Hold = namedtuple("Hold", "frm to amount until state accepted placed ended is_kept labels version")
+DealState = namedtuple("DealState", "state joined until placed ended is_kept")
 Currency = namedtuple("Currency", "code issuer supply paused")
 RETIRED = Account(65535, 0, None, 0, 0, True)
+NO_LABELS = "", None, None, False
 MONTH, MEMORY = 31 * 86400 * SECOND, 65 * SECOND
 
 
@@ -52,6 +53,10 @@ class State:
         self.salvages = {}
         self.last_loss = 0  # The height of the last one that has led into version 4
         self.suspended, self.awaits_quorum = set(), False  # By the member that opened the accounts
+        self.last_suspension = 0
+        self.ordered = {}  # The newest key that each validator and operator has ordered
+        # For an account and a key, the time of the block in which it gave that up or got it back, in this generation
+        self.given_up, self.returned = {}, {}
         self.standing = []  # Freezes, thaws and accounts' new keys
         self.announced, self.threshold = {}, None
         self.issued = {}  # For a currency and a name, who has changed the supply

@@ -105,9 +105,11 @@ class Collector(Caller):
         """Every validator must hold the whole chain again, unless it prunes."""
 
         async def read_back(name: str) -> None:
-            top, height, end, got = (await self.to(name).call("GetStatus", b"", 5)), 1, now() + 60, None
-            top = 10**9 if isinstance(top, Failure) else top.int(4)
-            while height <= top and now() < end:
+            height, end = 1, now() + 60
+            while isinstance(got := await self.to(name).call("GetStatus", b"", 5), Failure) and now() < end:
+                await asyncio.sleep(0.3)
+            top = None if isinstance(got, Failure) else got.int(4)
+            while top and height <= top and now() < end:
                 try:
                     async for data in self.to(name).follow("FollowBlocks", encode((1, height), (2, top)), 30):
                         height = self.keep(name, Message(data)).height + 1
@@ -122,8 +124,10 @@ class Collector(Caller):
             with self.log.call("grpc", ("whole chain", name)) as call:
                 call.check(
                     self.via(name, "O8 crates/consensus/store"),
-                    height > top,
-                    f"it lacks block {height} of {top}: {got}",
+                    top is not None and height > top,
+                    f"it gives no status: {got}"
+                    if top is None
+                    else f"it lacks block {height} of {top}: {got}",
                     SLOW,
                 )
 

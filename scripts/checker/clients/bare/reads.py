@@ -97,8 +97,7 @@ class Reads(Caller):
                 return
             call.claim("fresh", "P7", height=(height := Message(got.bytes(1)).int(1)))
             if record := got.bytes(2):
-                r = F.Reader(record[228:])
-                record = (lambda cell: r.leaf_proof()[0][cell % 4 * 96 :])(r.u32())
+                record = F.Reader(record).hold_cell()
             if not (record := record or got.bytes(3)):
                 return call.claim("forgotten", "crates/settlement/ledger", what="hold", id=id)
             r = F.Reader(record[32:])

@@ -26,6 +26,7 @@ class Users(Lists, Settling, Reading, Books, Oddities):
         "holding": 7,
         "dealing": 4,
         "fencing": 1.5,
+        "old_fence": 2,
         "issuing": 1,
         "again": 8,
         "balance": 8,

@@ -11,7 +11,7 @@ from clients.users.tries import Tries, facts, theirs
 from formats.writer import Line
 from kinds import Json
 from layout import FENCED
-from record import append, wall
+from record import append, now, wall
 
 
 class Paying(Tries):
@@ -134,13 +134,22 @@ class Paying(Tries):
                 )
                 if fence:
                     fence = int(fence)
-                    call.claim("fence", "S10", key=self.genesis.key(a)[0], number=fence % 2**64)
+                    call.claim("fence", "S10", key=self.genesis.key(a)[0], number=fence)
+                    self.fences.append((a, fence, now()))
             if fence:
                 await self.pay(
                     self.ref(), [self.line(a) for _ in range(self.rng.choice((1, 3)))], fence=fence
                 )
 
         await asyncio.gather(lift(), lift())
+
+    async def old_fence(self) -> None:
+        """The newest fences of a backup's time are still those of the ledger after a loss, but must not serve."""
+        if self.fences and self.board["losses"]:
+            a, fence, raised = self.recent(self.fences)
+            with self.log.call("python", ("an old fence", a, fence)) as call:
+                await self.pay(self.ref(), [line := self.line(a, odd=0)], fence=fence)
+                call.claim("fenced_off", "S10", refs=[line.ref], raised=raised)
 
     async def opening(self) -> None:
         member, name, key = self.rng.choice((0, 1)), self.ref(), self.genesis.key(2 * 10**6 + self.count)[0]
