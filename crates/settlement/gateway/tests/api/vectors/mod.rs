@@ -30,7 +30,7 @@ fn decode<T: BorshDeserialize>(text: &Value) -> T {
 }
 
 /// The vectors of version 3, and those of the others.
-const FOLDERS: [&str; 4] = [".", "2", "1", "4"];
+const FOLDERS: [&str; 5] = [".", "2", "1", "4", "5"];
 
 fn genesis() -> Genesis {
     genesis_in(FOLDERS[0])

@@ -13,10 +13,13 @@ const GROUP_ORDER: &str = "edd3f55c1a631258d69cf7a2def9de14000000000000000000000
 #[test]
 #[ignore = "it overwrites the published vectors"]
 fn write_vectors() {
-    // Version 4 signs submissions as version 3 does.
-    let newer = vectors_of(4).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
+    // Later versions sign submissions as version 3 does.
+    let newer = |version| {
+        let own = vectors_of(version).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
+        own.map(move |(name, value)| (format!("{version}/{name}"), value))
+    };
     let older = vectors_of(3).map(|(name, value)| (name.to_owned(), value));
-    for (name, value) in newer.map(|(name, value)| (format!("4/{name}"), value)).chain(older) {
+    for (name, value) in [4, 5].into_iter().flat_map(newer).chain(older) {
         std::fs::write(path(&name), format!("{value:#}\n")).unwrap();
     }
 }
