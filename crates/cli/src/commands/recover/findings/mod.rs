@@ -1,8 +1,10 @@
 //! What the validators of a stalled network say and can prove, and what follows for a decision.
 
+mod holders;
 mod report;
 mod risk;
 mod salvage;
+mod sealed;
 mod soundness;
 #[cfg(test)]
 mod tests;
@@ -15,6 +17,7 @@ use switchyard_engine::{EngineStatus, Phase};
 use switchyard_node::survey::View;
 use switchyard_types::*;
 
+pub use self::holders::forgery_text;
 use self::risk::Risk;
 use self::undone::ACCOUNTS_UNSEEN;
 use super::chains::{self, Answer, Asker, Place};
