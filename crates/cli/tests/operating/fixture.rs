@@ -105,18 +105,22 @@ impl Folder {
 
     /// Ends the suspension of each member whose operator key is derived, or lies in this folder or in its validator's.
     pub fn resume_members(&self) {
-        let members = self.run("member list").json["members"].as_array().cloned().unwrap_or_default();
+        self.resume_members_by(|line| self.run(line));
+    }
+
+    pub fn resume_members_by(&self, run: impl Fn(&str) -> Ran) {
+        let members = run("member list").json["members"].as_array().cloned().unwrap_or_default();
         for listed in members.iter().filter(|its| its["suspended"] == true) {
             let member = &listed["member"];
             let folders = [self.path(""), self.path(format!("validator-{member}"))];
             let files = folders.iter().flat_map(std::fs::read_dir).flatten().flatten().map(|its| its.path());
             let is_its_key = |file: &PathBuf| {
-                file.extension().is_some_and(|its| its == "key")
+                file.file_name().is_some_and(|name| name.to_string_lossy().contains("key"))
                     && switchyard_client::Signer::open_blocking(file)
                         .is_ok_and(|key| listed["operator_key"] == key.public_key().to_string())
             };
             let key = files.filter(is_its_key).map(|file| format!("--key {}", file.display())).next();
-            let resumed = self.run(&format!("member resume --member {member} {}", key.unwrap_or_default()));
+            let resumed = run(&format!("member resume --member {member} {}", key.unwrap_or_default()));
             assert!(resumed.exit == 0 || resumed.json["error"] == "unauthorised", "{resumed:?}");
         }
     }

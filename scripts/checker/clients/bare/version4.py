@@ -51,7 +51,8 @@ class Version4(Caller):
             await asyncio.sleep(pause)
             if not isinstance(got := await self.to(self.validator()).call("GetCurrencies", b""), Failure):
                 issuer = F.Reader(got.bytes(2)[228:]).currencies()[1][2]
-                await self.submit(self.job(line.ref, [line._replace(frm=issuer)]))
+                if issuer is not None:  # A loss may have removed it.
+                    await self.submit(self.job(line.ref, [line._replace(frm=issuer)]))
 
     async def place(self, line: Line) -> bytes | None:
         entry = await self.submit(s := self.sign([line]))

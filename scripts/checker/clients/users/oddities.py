@@ -119,7 +119,7 @@ class Oddities(User):
             with self.log.call("", "") as call:
                 if not (currencies := (await self.python(call, "currencies"))[0]):
                     continue
-                x = await self.command(call, *words, "--issuer", currencies[1].issuer, kills=True)
+                x = await self.command(call, *words, "--issuer", currencies[1].issuer or self.n, kills=True)
                 if x.get("transfers"):
                     call.claim(
                         "line",

@@ -277,6 +277,7 @@ impl Run {
         } else if folder.path("checkpoint.json").exists() {
             fs::copy(folder.path(&checkpoint), folder.path("checkpoint.json")).unwrap();
         }
+        folder.resume_members_by(|line| self.calendar.run(line));
         (height, checkpoint)
     }
 

@@ -15,7 +15,8 @@ const GROUP_ORDER: &str = "edd3f55c1a631258d69cf7a2def9de14000000000000000000000
 fn write_vectors() {
     // Later versions sign submissions as version 3 does.
     let newer = |version| {
-        let own = vectors_of(version).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
+        let own =
+            vectors_of(version).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
         own.map(move |(name, value)| (format!("{version}/{name}"), value))
     };
     let older = vectors_of(3).map(|(name, value)| (name.to_owned(), value));
