@@ -21,7 +21,8 @@ cd "$folder"
 trap 'kill -9 $(jobs -pr) 2>/dev/null || true; rm -rf "$folder"' EXIT
 
 # A chain from the past can be continued on any later day.
-export LD_PRELOAD=$(faketime now printenv LD_PRELOAD) FAKETIME=${AGE:--800d} FAKETIME_DONT_FAKE_MONOTONIC=1
+LD_PRELOAD=$(faketime now printenv LD_PRELOAD)
+export LD_PRELOAD FAKETIME=${AGE:--800d} FAKETIME_DONT_FAKE_MONOTONIC=1
 export SWITCHYARD_NET=.
 
 start() { "$old" node --config validator-"$1"/*.toml 2>>log & validators[$1]=$!; }
