@@ -24,7 +24,8 @@ something, and feeds `directory export`. `History` is the one type that holds a 
 
 ## What it costs
 
-- The operator's word is now an assumption. An adapter with an empty folder believes a file that leaves a BIC out.
+- The operator's word is now an assumption. An adapter with an empty folder believes a file that leaves a former BIC out. A file that is
+  merely out of date does less harm: a line with the adapter's own mark counts from any account, and from version 5 on a later BIC changes no key.
 - A payee whose file lacks a payer's new account no longer takes the payer's word for it. The message comes once it has the new file.
 - A branch that paid as its head office must list that account as a former one, or its undelivered messages do not come.
 

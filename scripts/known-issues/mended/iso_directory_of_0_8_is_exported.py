@@ -49,6 +49,8 @@ with Net(4, *FLAGS, port=7400, binary=OLD) as net:
     a.list(exported), a.start(), a.stop()
     a = IsoBank(net, 0, 8080, exported, name="standby").start()
 
+    again = net.offline("directory", "export", "--dir", a.dir, "--out", net.tmp / "banks.toml")
+    expect(again["exit"] == 0 and (net.tmp / "banks.toml").read_text() == exported, "the export has changed")
     got = [a.send(paid), a.send(pacs009(NEW, B, "600.00", tx="1"))]
     got += [b.send(pacs004(B, NEW, "100.00", original(tx="1"), "R")), a.send(pacs009(NEW, B, "1.00", tx="2"))]
     for payer, payee, sender, receiver in (NEW, B, a, b), (B, NEW, b, a):

@@ -113,6 +113,17 @@ impl Iso {
         Mark { author: self.key(&("author", from)), terms: self.key(&("terms", terms)), lacks_uetr, is_whole }
     }
 
+    /// Whether an adapter with this salt has signed the line. It is then a bank's, even if the directory is too old to say so.
+    fn has_marked(&self, booked: &Booked) -> bool {
+        let author = self.key(&("author", booked.line.transfer.from));
+        Mark { author, terms: [0; 32], lacks_uetr: false, is_whole: false }.has_terms_of(booked.id).is_some()
+    }
+
+    /// Whether a line that the member has sent is a bank's. A customer can give any tag and digest.
+    fn is_banks(&self, booked: &Booked) -> bool {
+        self.directory.knows(booked.line.transfer.from) || self.has_marked(booked)
+    }
+
     /// Whether the line's mark fits the group header of `instruction`. None if it has no mark under the adapter's salt.
     fn has_paid_terms(&self, instruction: &Instruction, booked: &Booked) -> Option<bool> {
         self.mark(instruction, booked.line.transfer.from, mark::is_whole(booked.id)).has_terms_of(booked.id)

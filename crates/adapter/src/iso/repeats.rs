@@ -190,14 +190,19 @@ impl Adapter {
         };
         require!(!others.iter().any(is_surely_own), Conflict, "{TAKEN}");
         for other in others {
-            if other.is_rejected() || !directory.may_have_used(name, other.payer()) {
+            let has_come = bank.has(other.first.line.transfer.to) && directory.knows(other.payer());
+            let may_be_own = directory.may_have_used(name, other.payer())
+                || self.iso.has_marked(&other.first) && !has_come;
+            if other.is_rejected() || !may_be_own {
                 continue;
             }
             let message = self.evidence_of_sent(other.first.clone()).await?.message;
             let bearers = message.map(|its| directory.bearers(&its.payer)).unwrap_or_default();
-            if let Some(payer) = bearers.iter().find(|its| its.history.has_had(other.payer())) {
+            if let Some(todays) = bearers.first() {
                 // The message's name may stand for another bank by now.
-                require!(![payer, &bearers[0]].iter().any(|its| its.bic == bank.bic), Conflict, "{TAKEN}");
+                let has_borne_it =
+                    bearers.iter().any(|its| its.bic == bank.bic) && bank.history.has_had(other.payer());
+                require!(todays.bic != bank.bic && !has_borne_it, Conflict, "{TAKEN}");
                 continue;
             }
             self.require_other_message(instruction, &other.first).await?;

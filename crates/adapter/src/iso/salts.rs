@@ -48,7 +48,12 @@ impl Adapter {
     /// Compares all that a line shows without its salt.
     async fn looks_like(&self, instruction: &Instruction, booked: &Booked) -> Result<bool> {
         let (directory, transfer) = (&self.iso.directory, &booked.line.transfer);
-        let may_be = |bank, account| directory.bank(bank).is_err() || directory.may_have_used(bank, account);
+        // A marked line may be from a newer directory.
+        let may_be = |bank, account| {
+            mark::is_marked(&booked.id.0)
+                || directory.bank(bank).is_err()
+                || directory.may_have_used(bank, account)
+        };
         if booked.placed_hold().is_some() != (instruction.form == Form::Instant)
             || transfer.reference != instruction.ids.reference()
             || !may_be(&instruction.payer, transfer.from)

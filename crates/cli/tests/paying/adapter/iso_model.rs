@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+use switchyard_types::FormatVersion;
 
 use super::iso_banks::*;
 use super::messages::send;
 use super::service::{Adapter, Http};
-use super::start_net;
+use super::start_net_in;
 use crate::fixture::Folder;
 use crate::{OPENING, balance};
 
@@ -148,11 +149,20 @@ impl Oracle {
     }
 }
 
-/// `ISO_SEED` chooses another history.
 #[test]
 fn a_message_pays_once_and_gets_true_answers_whatever_becomes_of_its_bank() {
+    check_a_history(FormatVersion::NEWEST);
+}
+
+#[test]
+fn so_it_does_before_version_5() {
+    check_a_history(FormatVersion::V4);
+}
+
+/// `ISO_SEED` chooses another.
+fn check_a_history(version: FormatVersion) {
     let seed = std::env::var("ISO_SEED").map_or(0, |seed| seed.parse().unwrap());
-    let (net, mut banks, random) = (start_net(), Banks::new(), &mut StdRng::seed_from_u64(seed));
+    let (net, mut banks, random) = (start_net_in(version), Banks::new(), &mut StdRng::seed_from_u64(seed));
     let (mut oracle, mut sent) = (Oracle::default(), Vec::new());
     for round in 0..10 {
         let accounts = draw_directory(random, &mut banks);

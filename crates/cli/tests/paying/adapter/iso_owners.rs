@@ -312,3 +312,28 @@ fn an_answer_by_transaction_id_accepts_nothing_if_a_payment_in_another_currency_
     expect(&accept(&element("OrgnlTxRef", "<IntrBkSttlmAmt Ccy='EUR'>5.00</IntrBkSttlmAmt>")), PAID);
     expect(&in_euros.join().unwrap(), PAID);
 }
+
+#[test]
+fn a_standby_with_an_old_directory_neither_pays_again_nor_denies_a_payment() {
+    let (net, mut banks, token) = (start_net(), Banks::new(), "t".repeat(32));
+    let (old, ids) = (banks.stated(), [uetr(1), element("TxId", "1")]);
+    banks.rename(A, NEW);
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
+    let both = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    ids.iter().for_each(|ids| pay_and_deliver(&both[0], &pacs_009(A, B, ids)));
+    banks.directory = old;
+    let with_caller = |line: &str| {
+        net.folder.write("standby/token", &token);
+        net.folder.write("standby/adapter.toml", "[[callers]]\ntoken_file = 'token'\naccounts = '0'");
+        net.folder.command(line)
+    };
+    let adapter = banks.launch(with_caller, &net.folder, 0, "standby");
+    let standby = adapter.with("authorization", &format!("Bearer {token}"));
+    await_status(&standby, 200);
+    for ids in &ids {
+        expect(&send(&standby, &pacs_009(A, B, ids)), PENDING);
+        expect(&send(&standby, &pacs_009(A, B, ids).replace("5.00", "6.00")), &rejected("AM05"));
+        expect(&send(&standby, &pacs_028(&[&original(ids), &agents(A, B)])), "unknown:");
+    }
+    assert_eq!(balance(&net.folder, 1), OPENING + 1000);
+}
