@@ -109,6 +109,14 @@ impl Core {
                 self.corroboration.take_word(from, (epoch, sequence), landmark);
                 self.settle_questions();
             }
+            Message::Ancestry { height, descendant, path } => {
+                self.corroboration.take_ancestry(from, height, &descendant, &path);
+                self.settle_questions();
+            }
+            Message::Headers(headers) => {
+                self.corroboration.take_headers(&headers);
+                self.settle_questions();
+            }
             Message::Batch(batch, number) => self.on_origins_batch(from, batch, number),
             Message::Entrusted(batch, number) => self.on_entrusted(from, batch, number),
             Message::Fetched(batch, number) => self.on_fetched(from, batch, number),

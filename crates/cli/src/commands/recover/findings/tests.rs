@@ -9,6 +9,7 @@ use crate::commands::status::sample_status;
 fn view(validator: u16, certified: u64, round: u64, sealed: u64) -> View {
     let mut engine = EngineStatus { height: Height(certified), phase: Phase::Voting, ..sample_status() };
     let (round, sequence, height) = (Round(round), Sequence(sealed), Height(sealed));
+    engine.versions.runs = FormatVersion::NEWEST;
     engine.frontier = Frontier { round, sequence, height, ..engine.frontier };
     View { validator: ValidatorId(validator), node: Default::default(), engine }
 }
@@ -272,6 +273,7 @@ fn one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_
 fn next_member_with(sealers: usize) -> u16 {
     let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
     let loss = Loss {
+        sealed: None,
         salvage: Salvage::default(),
         decision: Digest::ZERO,
         next_account: 0,
@@ -441,13 +443,15 @@ fn a_decision_that_names_a_version_which_was_never_active_is_not_borne_out() {
     assert!(findings.require_sound(&decision).is_err());
 }
 
-/// A known issue. A liar with stolen keys could show the same proof for a record of its own making.
+/// A liar with stolen keys could show the same proof for a record of its own making. Until the member resumes, the record of the
+/// backups lets no client read or pay.
 #[test]
-#[should_panic(expected = "the record is undone")]
-fn known_bug_a_loss_undoes_a_record_that_only_replaced_keys_prove() {
+fn a_record_that_only_replaced_keys_prove_is_listed_for_its_member_to_repeat() {
     let record = Contact { client_certificates: Some(Vec::new()), ..Contact::default() };
     let findings = with_doubted(vec![MemberOrder::PostContact(record.into())]);
-    assert!(!findings.draft(true, 0).undone.salvage.orders.is_empty(), "the record is undone");
+    let decision = findings.draft(true, 0);
+    assert!(decision.undone.salvage.orders.is_empty());
+    assert!(findings.text(&decision).contains("not kept    member 0 has posted"));
 }
 
 /// Member 1 has replaced its first operator key before the backups, and has gone back to it after them.
@@ -559,10 +563,10 @@ fn known_bug_a_loss_undoes_an_operator_key_that_was_waiting_for_its_epoch_to_end
 fn a_loss_lists_an_activation_that_is_pending_at_its_base() {
     let is_listed = |needed, accepts_loss| {
         let mut views = vec![view(0, 9, 0, 9)];
-        let (active, runs) = (FormatVersion::V3, FormatVersion::V4);
+        let (active, runs) = (FormatVersion::NEWEST, FormatVersion::NEWEST.next());
         views[0].engine.versions = Versions { active, runs, ready: Vec::new(), needed };
         let findings = findings(4, FaultModel::Byzantine, views);
-        findings.text(&findings.draft(accepts_loss, 0)).contains("version 4 is pending")
+        findings.text(&findings.draft(accepts_loss, 0)).contains(&format!("version {runs} is pending"))
     };
     assert_eq!(
         [is_listed(Some(4), true), is_listed(None, true), is_listed(Some(4), false)],
@@ -626,4 +630,37 @@ fn a_draft_without_loss_is_refused_on_a_half_sealed_loss() {
         findings.views[usize::from(its)] = sealer;
     }
     assert!(findings.require_sound(&findings.draft(false, 0)).is_err(), "the draft passes");
+}
+
+/// Every disk ends with block 9 or before, and a lost epoch had so many new `keys`. So many validators hold that block.
+fn older_than_the_keys(keys: u8, holders: u16) -> Findings {
+    let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 8, 0, 8)).collect());
+    findings.certified.epoch = EpochNumber(1);
+    findings.lost = vec![chains::tests::answer(20, 0, keys).chain];
+    for validator in 0..holders {
+        let mut holder = view(validator, 9, 0, 9);
+        holder.engine.frontier.block = findings.certified.hash();
+        findings.views[usize::from(validator)] = holder;
+    }
+    findings
+}
+
+#[test]
+fn a_backup_that_only_replaced_keys_certify_needs_more_holders_than_can_lie() {
+    let passes = |keys, holders| older_than_the_keys(keys, holders).require_witnesses().is_ok();
+    assert!(!passes(2, 1), "the forgery passes");
+    assert!(passes(2, 2) && passes(1, 1));
+}
+
+#[test]
+fn a_decision_on_such_a_backup_names_its_holders_to_every_approver() {
+    use crate::user::motion_file::Business;
+
+    let findings = older_than_the_keys(2, 1);
+    let named = findings.draft(true, 0);
+    assert!(named.describe().contains("rest on the word of: 0"));
+    let mut silent = named.clone();
+    silent.undone.sole_holders.clear();
+    assert_ne!(encode(&silent), encode(&named));
+    assert_eq!([named, silent].map(|its| findings.bears_out(&its)), [true, false]);
 }

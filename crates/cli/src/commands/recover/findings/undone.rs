@@ -11,6 +11,7 @@
 //! | `kept` | The recovery's block restores this key, record or freeze, or has this member retire again. |
 //! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
 //! | `keys` | These members' replaced validator or operator keys are in force again. |
+//! | `forgery` | Only replaced keys have certified the last kept blocks, and only these members hold them. |
 //! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
 //! | `seats` | So many members are left once the leavers have retired again. |
 //! | `protocol` | A switch is undone, and this protocol runs again. |
@@ -91,8 +92,10 @@ impl Findings {
             member_sets,
             newcomers: (committee.numbers()..).map_while(key_of).collect(),
             salvage: Salvage::default(),
+            sealed: None,
+            sole_holders: Vec::new(),
         };
-        self.with_salvage(undone, base)
+        self.with_sealed(self.with_salvage(undone, base), base)
     }
 
     pub(super) fn liars(&self) -> usize {
