@@ -58,8 +58,8 @@ impl Client {
         Ok(accounts.iter().map(|account| account.currency).collect())
     }
 
-    /// The deal's latest state. If its deadline is long past and it has no record, the parties' movements are searched.
-    /// Fails with [`Error::UnknownHold`] if no line of it is found within the timeout.
+    /// The deal's latest state. If its deadline is long past and it has no record, the parties' movements are searched, since
+    /// version 4 forgot some ends. Fails with [`Error::UnknownHold`] if no line of it is found within the timeout.
     pub async fn deal(&self, deal: &Deal) -> Result<DealStatus, Error> {
         require_form(deal)?;
         let (mut status, is_proved) = self.deal_record(deal).await?;
@@ -223,7 +223,7 @@ impl Client {
         deal: &Deal,
         line: Line,
     ) -> Result<Answered, Error> {
-        // The name only makes the ledger keep the deal's end for good. A refusal uses it up, so each attempt has its own.
+        // The name only makes version 4 keep the deal's end for good. A refusal uses it up, so each attempt has its own.
         let job =
             Job::new(format!("deal {:.32} {:016x}", deal.id().to_string(), rand::random::<u64>()), [line]);
         let payment = match self.pay_in(generation, &Default::default(), keys, &job).await {
@@ -300,7 +300,7 @@ async fn ask(
 
 fn judge(
     deal: &Deal,
-    Records { time, proved, end }: &Records,
+    Records { time, proved, end, .. }: &Records,
 ) -> Result<Backing<Option<DealStatus>>, Setback> {
     let backing = if proved[0].is_some() { Backing::Proof } else { Backing::Word };
     let (state, count, ended) = match proved[0].or(*end) {
@@ -333,12 +333,14 @@ mod tests {
             let room = HoldRoom { member, is_long: false, is_pooled: true, key: None };
             Some(HoldRecord { id, until, placed: Height(1), ended: None, room, is_named: true, kind })
         };
-        let state =
-            |time, proved: [_; 3]| match judge(&deal, &Records { time, proved: proved.into(), end: None }) {
-                Ok(Backing::Proof(status)) => ("proof", status.map(|status| status.state)),
-                Ok(Backing::Word(status)) => ("word", status.map(|status| status.state)),
-                Err(_) => ("lie", None),
-            };
+        let state = |time, proved: [_; 3]| match judge(
+            &deal,
+            &Records { time, proved: proved.into(), end: None, labels: None },
+        ) {
+            Ok(Backing::Proof(status)) => ("proof", status.map(|status| status.state)),
+            Ok(Backing::Word(status)) => ("word", status.map(|status| status.state)),
+            Err(_) => ("lie", None),
+        };
         let open = record(HoldKind::Deal { parties: 2, joined: 1, state: DealState::Open });
         let share = record(HoldKind::Share { account: AccountId(1), amount: 5 });
         assert_eq!(state(deal.until, [open, share, None]), ("proof", Some(DealState::Open)));

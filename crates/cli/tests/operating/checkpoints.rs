@@ -44,7 +44,7 @@ pub fn replace_an_operator_key(folder: &Folder) {
     (0..3).for_each(|member| {
         _ = folder.run(&format!("operator approve {epoch}.json --member {member}")).done()
     });
-    folder.run(&format!("operator submit {epoch}.json --member 0")).done();
+    folder.run(&format!("operator submit {epoch}.json --member 0 --checkpoint stored.json")).done();
     folder.await_status(|status| number(&status["epoch"]) > epoch);
 }
 
@@ -66,7 +66,7 @@ fn the_first_days_receipts_hold_under_a_checkpoint_after_many_changes_of_keys() 
         ))
         .done();
     folder.run("keygen --out new.key").done();
-    folder.run("validator rekey --member 2 --new-key new.key").done();
+    folder.run("validator rekey --member 2 --new-key new.key --checkpoint stored.json").done();
     folder.await_status(|status| status["epoch"] == 2);
     (0..9).for_each(|_| replace_an_operator_key(folder));
     folder.run("transfer --from 0 --to 1 --amount 1 --receipt long").done();
@@ -187,6 +187,8 @@ fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced
     let forged = number(&thieves.folder.run("transfer --from 0 --to 1 --amount 1").done()["height"]);
     let (new, home) = (ValidatorId(3), thieves.folder.path("validator-3"));
     thieves.processes.kill(new);
+    // Until its peers miss it, `status` gives the height that they last heard from it.
+    thieves.folder.await_status(|status| status["validators"][3]["height"].is_null());
     fs::remove_dir_all(home.join("data")).unwrap();
     ["mark", "epochs"].iter().for_each(|file| _ = fs::remove_file(home.join(file)));
     thieves.folder.write("checkpoint.json", &honest.folder.read("checkpoint.json"));
