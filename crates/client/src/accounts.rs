@@ -187,7 +187,7 @@ impl Client {
             };
             let (answer, is_trusted) = client.race(plan, ask, judge).await?;
             // A caller that wants proofs or witnesses sees to it that they stand.
-            if is_trusted || proofs != Proofs::Skipped || self.stands(asking).await? {
+            if is_trusted || proofs != Proofs::Skipped || self.words_stand(asking).await? {
                 return Ok(answer);
             }
         }

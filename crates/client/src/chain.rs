@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::identity;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -66,6 +66,10 @@ pub(crate) struct Chain {
     /// The height picks the lock, so that different blocks are checked side by side.
     checking: [Mutex<()>; CHECKING_LOCKS],
     highest: AtomicU64,
+    /// A witness's word has been checked against the keys of the current era.
+    has_taken_word: AtomicBool,
+    /// How often an era has ended in which that was so.
+    lapses: AtomicU64,
 }
 
 impl Chain {
@@ -81,6 +85,8 @@ impl Chain {
             recent: RwLock::default(),
             checking: Default::default(),
             highest: AtomicU64::new(0),
+            has_taken_word: AtomicBool::new(false),
+            lapses: AtomicU64::new(0),
         }
     }
 
@@ -137,13 +143,22 @@ impl Chain {
         let epochs = self.epochs.read();
         match epochs.current().era() {
             era if epoch < era.first => Err(Setback::refused(Cause::Behind, "its proof is by earlier keys")),
-            era => Ok(check(&epochs).map(|()| era)?),
+            era => match check(&epochs) {
+                Err(other @ ProofError::OtherEraAttested) => Err(Setback::refused(Cause::Behind, other)),
+                checked => Ok(checked.map(|()| era)?),
+            },
         }
+    }
+
+    /// It changes when words that [`Self::key_of`] has borne out may be those of leavers, or of replaced keys.
+    pub fn lapses(&self) -> u64 {
+        self.lapses.load(Ordering::SeqCst)
     }
 
     /// The network's id, and the validator's key in the newest epoch that is proved. None if it has no seat there.
     pub fn key_of(&self, validator: ValidatorId) -> Option<(NetworkId, PublicKey)> {
         let epochs = self.epochs.read();
+        self.has_taken_word.store(true, Ordering::SeqCst);
         Some((*epochs.network(), *epochs.current().key_of(validator).ok()?))
     }
 
@@ -343,6 +358,9 @@ impl Chain {
             epochs.extend(handoff)?;
             self.seats.set(self.directory.members(&epochs));
             self.forget_given_up(handoff);
+            if handoff.begins_era() && self.has_taken_word.swap(false, Ordering::SeqCst) {
+                self.lapses.fetch_add(1, Ordering::SeqCst);
+            }
         }
         Ok(())
     }

@@ -113,7 +113,7 @@ impl Client {
                 looks: self.shared.looks.clone(),
                 waiting: links.collect(),
                 was_idle: !self.shared.looks.is_younger_than(COVER),
-                needed: epoch.current().attesters_needed(),
+                needed: epoch.attesters_needed(epoch.current()),
                 faulty_max: epoch.current().committee().size() - epoch.current().quorum(),
                 patient_until: Instant::now() + SILENCE_MAX.min(self.timeout / 4),
                 ends_at: Instant::now() + PAUSE_MAX,

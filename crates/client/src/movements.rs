@@ -233,8 +233,13 @@ impl Client {
     ) -> Result<Page, Error> {
         let mut digest = MovementsDigest::default();
         page.entries.iter().for_each(|one| digest.add(one.height().0, one.index()));
-        let agreed = self.agreed_digest(request(holder, page.first, page.last));
-        let (agreed, stands) = try_join(agreed, self.stands(asking.again()).map(Ok)).await?;
+        let (agreed, stands) = loop {
+            let (words, agreed) = (self.asking(), self.agreed_digest(request(holder, page.first, page.last)));
+            let checked = try_join(agreed, self.stands(asking.again()).map(Ok)).await?;
+            if !self.has_lapsed_words(words) {
+                break checked;
+            }
+        };
         if digest != agreed {
             failed.lock().insert(page.validator);
             let detail = format!("validator {} leaves out movements", page.validator);

@@ -141,7 +141,7 @@ impl Client {
                 return Ok(PaymentStatus::Pending);
             }
             let found = self.unbound().search(actor, id).await?;
-            if !self.has_news(asking) {
+            if !self.has_news(asking) && !self.has_lapsed_words(asking) {
                 return Ok(found.unwrap_or(PaymentStatus::Expired));
             }
         }
@@ -188,7 +188,7 @@ async fn request_word(client: Client, queries: Vec<Query>) -> Result<Found, Erro
         let asking = client.asking();
         let (statuses, is_trusted) =
             client.read_paced(prefer, Load { items: queries.len(), takes_word: true }, ask).await?;
-        if is_trusted || client.stands(asking).await? {
+        if is_trusted || client.words_stand(asking).await? {
             return Ok(Found { queries, statuses });
         }
     }

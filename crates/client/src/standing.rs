@@ -64,6 +64,7 @@ impl Standing {
 pub(crate) struct Asking {
     since: Instant,
     recovery: Option<RecoveryId>,
+    lapses: u64,
 }
 
 impl Asking {
@@ -80,11 +81,21 @@ impl Client {
 
     /// For one of the many answers of a call that began `since` then.
     pub(crate) fn asking_since(&self, since: Instant) -> Asking {
-        Asking { since, recovery: self.shared.chain.newest_recovery() }
+        Asking { since, recovery: self.shared.chain.newest_recovery(), lapses: self.shared.chain.lapses() }
     }
 
     pub(crate) fn has_news(&self, asking: Asking) -> bool {
         self.shared.chain.newest_recovery() != asking.recovery
+    }
+
+    /// Whether witnesses that were heard since `asking` may have counted only by members or keys that have since been replaced.
+    pub(crate) fn has_lapsed_words(&self, asking: Asking) -> bool {
+        self.shared.chain.lapses() != asking.lapses
+    }
+
+    /// As [`Self::stands`], for an answer that may rest on witnesses.
+    pub(crate) async fn words_stand(&self, asking: Asking) -> Result<bool, Error> {
+        Ok(self.stands(asking).await? && !self.has_lapsed_words(asking))
     }
 
     /// Whether all that this client has checked since `asking` stands. If not, it has learnt of a recovery meanwhile, and
@@ -104,9 +115,9 @@ impl Client {
             let asking = self.asking();
             // If both fail, the answer's error says more.
             let (answer, era) = try_join(ask(), self.prove_standing(prefer, asking).map(Ok)).await?;
-            if era? == Some(self.shared.chain.current_era()) && !self.has_news(asking)
-                || self.stands(asking).await?
-            {
+            let stands = era? == Some(self.shared.chain.current_era()) && !self.has_news(asking)
+                || self.stands(asking).await?;
+            if stands && !self.has_lapsed_words(asking) {
                 return Ok(answer);
             }
         }

@@ -306,6 +306,11 @@ impl EpochChain {
         self.handoffs.newest_recovery()
     }
 
+    /// An epoch that is kept, and is of the same era as `epoch`.
+    pub(crate) fn epoch_of_era(&self, epoch: EpochNumber) -> Result<&Epoch, ProofError> {
+        Ok(&self.epochs[self.index_of(epoch)?])
+    }
+
     /// An epoch beyond the current one is taken to be of the current era. If it is not, nothing is signed so.
     pub fn signers(&self, epoch: EpochNumber) -> Result<Signers, ProofError> {
         let kept = &self.epochs[self.index_of(epoch)?];

@@ -6,9 +6,11 @@
 //!
 //! 1. The signers spoke after the reader had picked its nonce, since the root is a hash of it.
 //! 2. A validator signs only if it would remember any recovery that it has sealed, and has sealed none beyond its
-//!    generation. [`Signers::attesters_needed`] of them include an honest sealer of any recovery, so the generation stands.
+//!    generation. [`EpochChain::attesters_needed`] of them include an honest sealer of any recovery, so the generation stands.
 //! 3. Only a validator that may vote signs a height, since only it remembers all its seals. A block after the reader's has
 //!    been sealed by a quorum of *its* epoch. So if a quorum of that epoch has sealed nothing higher, there is no such block.
+//! 4. From version 5 on, a validator signs only roots that it has [bound](EpochChain::era_sibling) to its own era. So nobody
+//!    can pass its word to a reader who has missed a change of members or keys, and who would still count the old ones.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::{Context, HashDomain, Purpose, SignatureBatch};
@@ -16,6 +18,8 @@ use switchyard_crypto::{Context, HashDomain, Purpose, SignatureBatch};
 use crate::*;
 
 const NONCE: HashDomain = HashDomain::new("switchyard 1 nonce");
+/// How the sibling that names an era begins. No hash begins so by chance.
+const ERA_TAG: &[u8; 8] = b"era of 5";
 
 /// A reader's random bytes, which nobody knows before it asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +50,7 @@ pub struct Attestations {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FreshnessProof {
-    /// From the reader's nonce up to the root.
+    /// From the reader's nonce up to the root. From version 5 on, its last sibling names the era.
     pub path: Vec<Sibling>,
     pub attestations: Attestations,
 }
@@ -76,14 +80,34 @@ impl Attestation {
     }
 }
 
-impl Signers {
-    /// One more than the validators that can have missed a recovery, and those that can lie about having sealed it.
-    pub fn attesters_needed(&self) -> usize {
-        let liars = match self.model {
-            FaultModel::Byzantine => self.committee().liars_max(),
+impl EpochChain {
+    /// How many of these `signers` include an honest sealer of any recovery.
+    pub fn attesters_needed(&self, signers: &Signers) -> usize {
+        let (committee, quorum) = (signers.committee(), signers.quorum());
+        let liars = match signers.model {
+            FaultModel::Byzantine => committee.liars_max(),
             FaultModel::Crash => 0,
         };
-        self.committee().size() - self.quorum() + liars + 1
+        let is_founding = self.signers(EpochNumber(1)).is_ok_and(|first| first.committee() == committee);
+        match is_founding || signers.version < FormatVersion::V5 {
+            true => committee.size() - quorum + liars + 1,
+            // Other members may have sealed a loss that undoes the change, and a quorum of these has then approved it.
+            false => quorum,
+        }
+    }
+
+    /// What validators in `epoch` put beside a root before they sign it. A checker that knows nothing of this takes it for
+    /// one more step of the path, so one signature serves the clients of release 0.8.0 too.
+    pub fn era_sibling(&self, epoch: EpochNumber) -> Option<Sibling> {
+        let its = self.epoch_of_era(epoch).ok().filter(|its| its.version >= FormatVersion::V5)?;
+        let mut name = its.era().id;
+        name.0[..ERA_TAG.len()].copy_from_slice(ERA_TAG);
+        Some(Sibling::Right(name))
+    }
+
+    /// The root that validators of the current era sign, when they are asked to attest `root`.
+    pub fn bind_to_era(&self, root: Digest) -> Digest {
+        self.era_sibling(self.current().epoch).map_or(root, |era| era.parent_with(&root))
     }
 }
 
@@ -143,7 +167,12 @@ impl FreshnessProof {
         if *generation != epochs.handoffs().generation_in(epochs.network(), signers.epoch) {
             return Err(ProofError::OtherGenerationAttested);
         }
-        match signers.attesters_needed() {
+        // Even a reader that has not seen version 5 can tell that the validators are in a later era.
+        let names_era = |last: &Sibling| matches!(last, Sibling::Right(name) if name.0.starts_with(ERA_TAG));
+        if self.path.last().copied().filter(names_era) != epochs.era_sibling(signers.epoch) {
+            return Err(ProofError::OtherEraAttested);
+        }
+        match epochs.attesters_needed(signers) {
             needed if signed.len() < needed => Err(ProofError::TooFewSigners { found: signed.len(), needed }),
             _ => self.attestations.check_signatures(epochs.network(), signers),
         }

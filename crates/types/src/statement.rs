@@ -131,6 +131,8 @@ pub enum ProofError {
     Replayed,
     #[error("the validators attest another generation")]
     OtherGenerationAttested,
+    #[error("the validators attest another era, whose members or keys may differ")]
+    OtherEraAttested,
     #[error(
         "only {found} voters attest that they have sealed nothing after block {height}, and it needs {needed}"
     )]

@@ -88,7 +88,7 @@ pub(crate) enum Verdict<T> {
 }
 
 impl Client {
-    /// `ask` starts an attempt at a validator, and `judge` sees each good answer. After news of a recovery or of other members, all may be asked
+    /// `ask` starts an attempt at a validator, and `judge` sees each good answer. After news of a recovery or of other members or keys, all may be asked
     /// again, so each round has a new copy of `judge`, which would otherwise count one validator's word twice.
     pub(crate) fn race<T: Send + 'static, U, F>(
         &self,
@@ -123,14 +123,17 @@ impl Client {
             // Witnesses count only if they have a seat in the newest epoch. A receipt proves itself.
             let may_rest_on_witnesses =
                 plan.kind == Kind::Read || matches!(result, Err(Error::Refused { .. }));
-            if may_rest_on_witnesses && self.only.is_none() && self.committee() != members {
+            if may_rest_on_witnesses
+                && self.only.is_none()
+                && (self.committee() != members || self.has_lapsed_words(asking))
+            {
                 continue;
             }
             let refusal = match result {
                 Err(refusal @ Error::Refused { cause, .. }) if rests_on_chain(cause) => refusal,
                 result => return result,
             };
-            match (self.stands(asking).await, plan.kind) {
+            match (self.words_stand(asking).await, plan.kind) {
                 (Ok(true), _) if self.committee() == members => return Err(refusal),
                 (Ok(_), _) => {}
                 (Err(error), Kind::Read) => return Err(error),

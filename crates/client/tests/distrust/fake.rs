@@ -122,6 +122,8 @@ pub struct Fake {
     closings: Mutex<usize>,
     drips: Mutex<usize>,
     always_attests: Mutex<bool>,
+    hides_handoff: Mutex<bool>,
+    is_cut_off: Mutex<bool>,
     first_nonce: OnceLock<Nonce>,
     all: Arc<OnceLock<Vec<Weak<Fake>>>>,
 }
@@ -158,6 +160,8 @@ impl Fakes {
                 closings: Mutex::new(0),
                 drips: Mutex::new(0),
                 always_attests: Mutex::new(false),
+                hides_handoff: Mutex::new(false),
+                is_cut_off: Mutex::new(false),
                 first_nonce: OnceLock::new(),
                 all: all.clone(),
             });
@@ -185,6 +189,19 @@ impl Fakes {
     /// From now on each says that the chain stands, and otherwise behaves as before.
     pub fn let_all_attest(&self) {
         self.validators.iter().for_each(|fake| *fake.always_attests.lock() = true);
+    }
+
+    /// The client gets no answer from it, but its peers do.
+    pub fn cut_off(&self, validator: usize) {
+        self.set(validator, Conduct::Distant);
+        self.move_away(validator, Duration::from_secs(3600));
+        *self.validators[validator].is_cut_off.lock() = true;
+    }
+
+    /// From now on it says that the first epoch goes on, but passes on whatever the others attest.
+    pub fn let_hide_the_handoff(&self, validator: usize) {
+        let Fake { hides_handoff, always_attests, .. } = &*self.validators[validator];
+        (*hides_handoff.lock(), *always_attests.lock()) = (true, true);
     }
 
     /// How many submissions each validator has received.
@@ -274,7 +291,8 @@ impl Fake {
 
     /// The recovery that it knows of.
     fn recovery(&self) -> Option<Handoff> {
-        self.chain.lock().recovery.clone().filter(|_| *self.conduct.lock() != Conduct::MissedRecovery)
+        let shows = *self.conduct.lock() != Conduct::MissedRecovery && !*self.hides_handoff.lock();
+        self.chain.lock().recovery.clone().filter(|_| shows)
     }
 
     fn generation(&self) -> Generation {
@@ -285,6 +303,15 @@ impl Fake {
     fn attested_generation(&self) -> Generation {
         let newest = self.chain.lock().recovery.as_ref().and_then(Handoff::generation_begun);
         newest.filter(|_| *self.always_attests.lock()).unwrap_or_else(|| self.generation())
+    }
+
+    fn attested_epochs(&self) -> EpochChain {
+        let (newest, first) = {
+            let chain = self.chain.lock();
+            (chain.recovery.clone(), EpochChain::new(&chain.genesis))
+        };
+        let handoff = newest.filter(|_| *self.always_attests.lock()).or_else(|| self.recovery());
+        first.branch(handoff.as_slice()).unwrap_or(first)
     }
 
     fn attest(&self, root: Digest) -> Option<(ValidatorId, Attestation)> {
@@ -306,13 +333,20 @@ impl Fake {
         if *self.conduct.lock() == Conduct::RepeatsProof {
             nonce = *self.first_nonce.get_or_init(|| nonce);
         }
-        let (root, generation) = (nonce.leaf(), self.generation());
+        let epochs = self.attested_epochs();
+        let (root, generation) = (epochs.bind_to_era(nonce.leaf()), self.generation());
+        let first = EpochChain::new(&self.chain.lock().genesis);
+        let shown = if *self.hides_handoff.lock() { &first } else { &epochs };
         let peers = self.all.get().unwrap().iter().filter_map(Weak::upgrade);
         let signed = peers
             .filter(|peer| peer.attested_generation() == generation)
+            .filter(|peer| peer.attested_epochs().bind_to_era(nonce.leaf()) == root)
             .filter_map(|peer| peer.attest(root))
+            // Each has only its first key, and one that was replaced spoils the whole proof.
+            .filter(|(signer, _)| shown.current().key_of(*signer) == first.current().key_of(*signer))
             .collect();
-        bytes(&FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } })
+        let path = Vec::from_iter(epochs.era_sibling(epochs.current().epoch));
+        bytes(&FreshnessProof { path, attestations: Attestations { root, generation, signed } })
     }
 
     async fn travel(self: Arc<Self>) {
@@ -418,7 +452,7 @@ impl Validator for Service {
         // One that refuses a payment, or has pruned a block, still knows its chain.
         let only_refuses =
             matches!(conduct, Conduct::Refuses(cause) if ![Cause::Busy, Cause::Behind].contains(&cause));
-        if !(only_refuses || has_recovered || *self.0.always_attests.lock()) {
+        if *self.0.is_cut_off.lock() || !(only_refuses || has_recovered || *self.0.always_attests.lock()) {
             self.0.admit_read().await?;
         }
         let (proof, epoch) = (self.0.gather(&request.get_ref().nonce), 1 + u64::from(has_recovered));

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use switchyard_client::Error;
 use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
-use crate::fake::Fakes;
-use crate::reads::three_blocks;
+use crate::fake::{Conduct, Fakes};
+use crate::ledger::Chain;
+use crate::reads::{add_three_blocks, three_blocks};
 
 #[tokio::test(start_paused = true)]
 async fn a_running_client_does_not_stay_with_a_validator_that_has_missed_a_recovery() {
@@ -96,24 +98,37 @@ async fn known_bug_a_running_client_believes_old_machines_until_its_next_look() 
     assert!(!is_misled(&net).await, "the last look still covers the answer");
 }
 
-/// A known issue, for the same reason. Only the distant validator knows of the change.
+/// A network of version 5 with three blocks, whose first validators behave as given.
+fn in_version_5(conducts: &[Conduct]) -> Fakes {
+    let net = Fakes::on(Chain::in_version(FormatVersion::V5), conducts);
+    add_three_blocks(&net);
+    net
+}
+
+fn change_the_epoch(net: &Fakes, change: fn(&mut EpochConfig)) {
+    let handoff = net.chain.lock().handoff(change);
+    net.client.epochs().extend(&handoff).unwrap();
+    net.chain.lock().recovery = Some(handoff);
+}
+
+fn new_key(next: &mut EpochConfig, member: usize) {
+    next.validators[member] = SecretKey::from_seed(&[9 + member as u8; 32]).public_key();
+}
+
+/// The nearest validator hides the change, and the client's last look still covers its answers.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has missed [true, true]")]
-async fn known_bug_a_running_client_misses_a_retirement_or_a_new_key_until_its_next_look() {
+async fn a_running_client_misses_no_retirement_and_no_new_key() {
     tick_while_idle();
-    let changes: [fn(&mut EpochConfig); 2] = [
-        |next| next.retire(ValidatorId(0)),
-        |next| next.validators[0] = SecretKey::from_seed(&[9; 32]).public_key(),
-    ];
+    let changes: [fn(&mut EpochConfig); 2] = [|next| next.retire(ValidatorId(0)), |next| new_key(next, 0)];
     let mut missed = Vec::new();
     for change in changes {
-        let net = three_blocks(&[MissedRecovery; 6]);
-        net.move_away(6, Duration::from_millis(500));
-        net.client.latest_header().await.unwrap();
-        let handoff = net.chain.lock().handoff(change);
-        net.chain.lock().recovery = Some(handoff);
-        let read = net.client.latest_account(AccountId(0), switchyard_client::Proofs::Skipped).await;
-        missed.push(read.is_ok() && net.client.epochs().handoffs().is_empty());
+        let net = in_version_5(&[]);
+        (1..7).for_each(|honest| net.move_away(honest, Duration::from_millis(500)));
+        let client = net.client.starting_at(ValidatorId(0)).unwrap();
+        client.latest_header().await.unwrap();
+        net.let_hide_the_handoff(0);
+        change_the_epoch(&net, change);
+        missed.push(client.latest_header().await.is_ok() && client.epochs().handoffs().is_empty());
     }
     assert!(missed == [false; 2], "it has missed {missed:?}");
 }
@@ -134,10 +149,10 @@ async fn known_bug_a_first_call_with_a_short_timeout_fails_beside_silent_address
     end.unwrap();
 }
 
-/// A known issue. The client hears just what it would if one validator were down, and nobody had recovered.
+/// No design can prevent it. The client hears just what it would if one validator were down, and nobody had recovered.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the old machines are believed")]
-async fn known_bug_a_client_that_hears_only_old_machines_believes_them() {
+async fn limit_a_client_that_hears_only_old_machines_believes_them() {
     tick_while_idle();
     let net = three_blocks(&[&[MissedRecovery; 6][..], &[Distant]].concat());
     net.move_away(6, Duration::from_secs(3600));
@@ -145,16 +160,50 @@ async fn known_bug_a_client_that_hears_only_old_machines_believes_them() {
     assert!(!is_misled(&net).await, "the old machines are believed");
 }
 
-/// A known issue. Members 0 and 1 have retired, and member 2 is the one of the other five that may lie. The client hears
-/// just what it would if nobody had retired, and four validators were out of its reach.
+/// Members 0 and 1 have retired or have lost their keys to thieves, and member 2 is the one of the others that lies. They
+/// pass on true attestations of the other four, which are out of the client's reach.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two leavers and one liar are believed")]
-async fn known_bug_a_client_that_hears_only_liars_takes_leavers_for_witnesses() {
+async fn a_client_that_hears_only_liars_takes_no_leaver_and_no_thief_for_a_witness() {
     tick_while_idle();
-    let mut conducts = [Distant; 7];
-    conducts[..3].fill(SettlesAndRefuses(switchyard_api::Cause::Expired));
-    let net = Fakes::start(&conducts);
+    let changes: [fn(&mut EpochConfig); 2] = [
+        |next| {
+            next.retire(ValidatorId(0));
+            new_key(next, 1);
+        },
+        |next| (0..2).for_each(|member| new_key(next, member)),
+    ];
+    for change in changes {
+        let net = in_version_5(&[]);
+        for validator in 0..3 {
+            net.set(validator, SettlesAndRefuses(switchyard_api::Cause::Expired));
+            net.let_hide_the_handoff(validator);
+        }
+        (3..7).for_each(|honest| net.cut_off(honest));
+        change_the_epoch(&net, change);
+        let answer = net.client.submit(&net.payment(5, None), None).await;
+        assert!(
+            matches!(answer, Err(Error::Unknown { .. })),
+            "two leavers and one liar are believed: {answer:?}"
+        );
+    }
+}
+
+/// The same three have already been heard when an honest validator shows the new keys.
+#[tokio::test(start_paused = true)]
+async fn words_by_replaced_keys_count_for_nothing_once_a_client_learns_of_the_new_ones() {
+    tick_while_idle();
+    let net = in_version_5(&[]);
+    net.client.latest_header().await.unwrap();
+    for validator in 0..3 {
+        net.set(validator, SettlesAndRefuses(switchyard_api::Cause::Expired));
+        net.let_hide_the_handoff(validator);
+    }
+    (3..7).for_each(|honest| net.set(honest, Distant));
+    change_the_epoch(&net, |next| (0..2).for_each(|member| new_key(next, member)));
     let answer = net.client.submit(&net.payment(5, None), None).await;
-    let has_expired = answer.is_err_and(|error| error.is_refusal(switchyard_api::Cause::Expired));
-    assert!(!has_expired, "two leavers and one liar are believed");
+    assert!(net.client.epochs().current().epoch > EpochNumber(1), "it has not learnt of the keys");
+    assert!(
+        matches!(answer, Err(Error::Unknown { .. })),
+        "two thieves and one liar are believed: {answer:?}"
+    );
 }

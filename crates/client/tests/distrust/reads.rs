@@ -12,11 +12,15 @@ const PAYER: AccountId = AccountId(0);
 /// Three blocks, each of which takes 10 from the payer. The client has seen none of them.
 pub fn three_blocks(conducts: &[Conduct]) -> Fakes {
     let net = Fakes::start(conducts);
+    add_three_blocks(&net);
+    net
+}
+
+pub fn add_three_blocks(net: &Fakes) {
     for _ in 0..3 {
         let payment = net.payment(10, None);
         net.chain.lock().order(payment).unwrap();
     }
-    net
 }
 
 #[tokio::test]

@@ -164,13 +164,13 @@ pub struct ReadQuestion {
     pub wants_latest: bool,
 }
 
-/// The attestations have been checked, and are of the root of the question that is answered.
+/// The proofs have been checked, and their paths begin at the root of the question that is answered.
 #[derive(Clone, Debug)]
 pub enum ReadVerdict {
     /// No recovery has given up this validator's chain. Reads of the latest state wait on.
-    Stands(Arc<Attestations>),
+    Stands(Arc<FreshnessProof>),
     /// The chain stands, and the state at this height or later is the latest.
-    Fresh(Height, Arc<Attestations>),
+    Fresh(Height, Arc<FreshnessProof>),
     /// This validator cannot give the latest state. Other reads wait on.
     Behind,
 }

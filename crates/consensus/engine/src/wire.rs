@@ -118,7 +118,7 @@ pub enum Message {
     Probe {
         root: Digest,
     },
-    /// Answers the newest `Probe`.
+    /// Answers the newest `Probe`, whose root it has [bound](EpochChain::bind_to_era) to the sender's era.
     Attestation {
         root: Digest,
         generation: Generation,

@@ -118,16 +118,14 @@ impl Relay<'_> {
             }
             None
         };
-        let Ok(Some(Proved { verdict, above, .. })) = timeout(WAIT_MAX, prove).await else { return false };
-        self.gateway.read_settled_upstream(question.token, verdict, above);
+        let Ok(Some(Proved { verdict, .. })) = timeout(WAIT_MAX, prove).await else { return false };
+        self.gateway.read_settled(question.token, verdict);
         true
     }
 }
 
 struct Proved {
     verdict: ReadVerdict,
-    /// From the question's root to the one that is attested.
-    above: Vec<Sibling>,
     era: Era,
 }
 
@@ -157,12 +155,12 @@ async fn check(
     }
     .map_err(|error| Status::unknown(error.to_string()))?;
     proof.path[0] = Sibling::Left(nonce.leaf());
-    let attestations = Arc::new(proof.attestations);
+    let proof = Arc::new(proof);
     let verdict = match question.wants_latest {
-        true => ReadVerdict::Fresh(tip.header.height, attestations),
-        false => ReadVerdict::Stands(attestations),
+        true => ReadVerdict::Fresh(tip.header.height, proof),
+        false => ReadVerdict::Stands(proof),
     };
-    Ok(Proved { verdict, above: proof.path, era: epochs.current().era() })
+    Ok(Proved { verdict, era: epochs.current().era() })
 }
 
 #[cfg(test)]
@@ -180,14 +178,14 @@ mod tests {
     fn is_taken(signed_for: Nonce, sealed: &[u64], height: u64, wants_latest: bool) -> Option<bool> {
         let genesis = TEST.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1));
         let (epochs, root) = (EpochChain::new(&genesis), Sibling::Left(signed_for.leaf()).parent_with(&ROOT));
-        let generation = epochs.generation();
+        let (root, generation) = (epochs.bind_to_era(root), epochs.generation());
+        let path = Vec::from_iter(epochs.era_sibling(EpochNumber(1)));
         let sign = |(signer, &sealed)| {
             let key = TEST.key(TestKey::Validator(signer));
             (signer, Attestation::sign(&genesis.id(), &key, root, generation, Some(Height(sealed))))
         };
         let signed = genesis.committee().validators().zip(sealed).map(sign).collect();
-        let proof =
-            FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } };
+        let proof = FreshnessProof { path, attestations: Attestations { root, generation, signed } };
         let tip = Tip { header: genesis.header(), anchor: epochs.current().origin() };
         let (reply, own) = (
             FreshnessReply { proof: encode(&proof).into(), epoch: 1, height },

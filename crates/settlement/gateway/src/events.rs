@@ -17,7 +17,7 @@ use crate::view::EncodedFinality;
 pub enum Event {
     Committed { commit: Arc<Commit>, at: Instant },
     Dropped { batch: BatchId, reason: DropReason, sent: bool },
-    ReadSettled { token: u64, verdict: ReadVerdict, above: Vec<Sibling> },
+    ReadSettled { token: u64, verdict: ReadVerdict },
     Stop,
 }
 
@@ -48,8 +48,8 @@ impl Events {
             match event {
                 Event::Committed { commit, at } => self.committed(&commit, at),
                 Event::Dropped { batch, reason, sent } => self.dropped(batch, reason, sent),
-                Event::ReadSettled { token, verdict, above } => {
-                    questions.settle(token, &verdict, &above, self.context.view.handoffs().epoch())
+                Event::ReadSettled { token, verdict } => {
+                    questions.settle(token, &verdict, self.context.view.handoffs().epoch())
                 }
                 Event::Stop => return,
             }

@@ -145,12 +145,7 @@ impl Gateway {
     }
 
     pub fn read_settled(&self, token: u64, verdict: ReadVerdict) {
-        self.read_settled_upstream(token, verdict, Vec::new());
-    }
-
-    /// For an observer, whose attestations are of a larger tree. The path `above` leads from its question's root to theirs.
-    pub fn read_settled_upstream(&self, token: u64, verdict: ReadVerdict, above: Vec<Sibling>) {
-        self.tell(Event::ReadSettled { token, verdict, above });
+        self.tell(Event::ReadSettled { token, verdict });
     }
 
     pub fn take_errand(&self, peer: ValidatorId, bytes: &[u8]) {

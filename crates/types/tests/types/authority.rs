@@ -173,29 +173,6 @@ fn known_bug_a_checker_stays_on_new_keys_that_the_members_have_lost_all_trace_of
     assert!(gives_way(&rekeyed, &founded().recovered(&decision), &decision), "it needs the new checkpoint");
 }
 
-/// A known issue. Founders 0 to 2 have gone back to before the admission, and 2 lies. Founder 3 was away, and newcomer 4 runs on.
-#[test]
-#[should_panic(expected = "the given-up chain passes for fresh")]
-fn known_bug_an_undone_newcomer_and_an_absent_founder_attest_a_given_up_chain_with_one_liar() {
-    let (undone, nonce) = (founded().with_newcomer().epochs, Nonce([1; 16]));
-    let (root, generation) = (nonce.leaf(), Generation::first(undone.network()));
-    let attest = |member| {
-        (
-            member,
-            Attestation::sign(
-                undone.network(),
-                &KEYS.key(TestKey::Validator(member)),
-                root,
-                generation,
-                None,
-            ),
-        )
-    };
-    let signed = members(2..5).into_iter().map(attest).collect();
-    let proof = FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } };
-    assert!(proof.check_standing(&nonce, &undone).is_err(), "the given-up chain passes for fresh");
-}
-
 /// A known issue. Founders 0 and 1 are away, and could have recovered with a lying founder, unknown to all newcomers.
 #[test]
 #[should_panic(expected = "a quorum of the present members is not enough")]

@@ -3,6 +3,7 @@
 use switchyard_types::FaultModel::{Byzantine, Crash};
 use switchyard_types::*;
 
+use crate::history::History;
 use crate::network::*;
 use crate::standing::{decision, recovery};
 
@@ -11,7 +12,7 @@ pub const NONCE: Nonce = Nonce([5; 16]);
 /// Each run of validators, from the first on, signs its height. The reader is one of five.
 pub fn proof(epochs: &EpochChain, runs: &[(usize, Option<u64>)]) -> FreshnessProof {
     let tree = MerkleTree::new((3..8).map(|byte| Nonce([byte; 16]).leaf()).collect());
-    let (root, generation) = (tree.root(), epochs.generation());
+    let (root, generation) = (epochs.bind_to_era(tree.root()), epochs.generation());
     let heights = runs.iter().flat_map(|&(count, sealed)| std::iter::repeat_n(sealed.map(Height), count));
     let sign = |(signer, sealed)| {
         let key = KEYS.key(TestKey::Validator(signer));
@@ -19,7 +20,7 @@ pub fn proof(epochs: &EpochChain, runs: &[(usize, Option<u64>)]) -> FreshnessPro
     };
     let signed = (0..).map(ValidatorId).zip(heights).map(sign).collect();
     FreshnessProof {
-        path: tree.sided_path(2).collect(),
+        path: tree.sided_path(2).chain(epochs.era_sibling(epochs.current().epoch)).collect(),
         attestations: Attestations { root, generation, signed },
     }
 }
@@ -74,11 +75,13 @@ fn the_liars_the_laggards_and_a_wiped_sealer_show_that_a_block_stands_but_not_th
 fn the_last_block_of_a_crash_epoch_is_the_latest_only_by_the_quorum_of_the_next() {
     let network = Network::new(49, Crash);
     let (mut epochs, last) = (network.epochs(), network.first_header(Some(Byzantine)));
-    let [majority, quorum] = [25, 33].map(|signers| proof(&epochs, &[(signers, Some(1))]));
+    let majority = proof(&epochs, &[(25, Some(1))]);
     assert_eq!(majority.check_latest(&NONCE, &block(&network, 1), &epochs), Ok(()));
     assert!(majority.check_latest(&NONCE, &last, &epochs).is_err());
     epochs.extend(&Handoff { certificate: seal(&network.epoch, &last, 41), header: last.clone() }).unwrap();
     assert!(majority.check_latest(&NONCE, &last, &epochs).is_err());
+    let [fewer, quorum] = [32, 33].map(|signers| proof(&epochs, &[(signers, Some(1))]));
+    assert!(fewer.check_latest(&NONCE, &last, &epochs).is_err());
     assert_eq!(quorum.check_latest(&NONCE, &last, &epochs), Ok(()));
 }
 
@@ -86,9 +89,52 @@ fn the_last_block_of_a_crash_epoch_is_the_latest_only_by_the_quorum_of_the_next(
 fn at_every_size_the_attesters_include_an_honest_sealer_and_are_no_more_than_a_quorum() {
     for size in 1..=50 {
         for (model, liars) in [(Crash, 0), (Byzantine, Committee::new(size).liars_max())] {
-            let epoch = Network::new(size, model).epoch;
-            let (attesters, sealers) = (epoch.attesters_needed(), epoch.quorum());
+            let epochs = Network::new(size, model).epochs();
+            let (attesters, sealers) = (epochs.attesters_needed(epochs.current()), epochs.current().quorum());
             assert!(attesters + sealers - size > liars && attesters <= sealers, "{size} {model:?}");
         }
     }
+}
+
+/// The proof of these `signers` that the chain of `epochs` stands.
+pub fn proof_by(epochs: &EpochChain, signers: std::ops::Range<usize>) -> FreshnessProof {
+    let mut proof = proof(epochs, &[(signers.end, None)]);
+    proof.attestations.signed.drain(..signers.start);
+    proof
+}
+
+/// Founders 0 to 2 have gone back to before the admission, and 2 lies. Founder 3 was away, and newcomer 4 runs on.
+#[test]
+fn an_undone_newcomer_an_absent_founder_and_one_liar_cannot_attest_a_given_up_chain() {
+    let undone = History::new(4, Byzantine).paid(1).with_newcomer().epochs;
+    let too_few = ProofError::TooFewSigners { found: 3, needed: 4 };
+    assert_eq!(proof_by(&undone, 2..5).check_standing(&NONCE, &undone), Err(too_few));
+    assert_eq!(proof_by(&undone, 1..5).check_standing(&NONCE, &undone), Ok(()));
+}
+
+#[test]
+fn true_attestations_prove_nothing_to_a_reader_that_has_missed_a_change_whether_or_not_it_knows_version_5() {
+    for version in [FormatVersion::V4, FormatVersion::V5] {
+        let network = Network::in_version(version, 7, Byzantine);
+        let founded = History { epochs: network.epochs(), blocks: vec![network.genesis.header()] }.paid(1);
+        let later = founded
+            .changed(|next| next.version = FormatVersion::V5)
+            .changed(|next| next.retire(ValidatorId(0)));
+        let mut proof = proof_by(&later.epochs, 1..7);
+        assert_eq!(proof.check_standing(&NONCE, &later.epochs), Ok(()));
+        assert_eq!(proof.check_standing(&NONCE, &founded.epochs), Err(ProofError::OtherEraAttested));
+        proof.path.pop();
+        assert_eq!(proof.check_standing(&NONCE, &founded.epochs), Err(ProofError::Replayed));
+    }
+}
+
+#[test]
+fn a_reader_that_knows_version_5_counts_no_attestation_of_the_old_kind() {
+    let network = Network::in_version(FormatVersion::V4, 7, Byzantine);
+    let before = History { epochs: network.epochs(), blocks: vec![network.genesis.header()] }.paid(1);
+    let after = before.changed(|next| next.version = FormatVersion::V5);
+    let old_kind = proof(&before.epochs, &[(7, Some(0))]);
+    assert_eq!(old_kind.check_standing(&NONCE, &before.epochs), Ok(()));
+    assert_eq!(old_kind.check_standing(&NONCE, &after.epochs), Err(ProofError::OtherEraAttested));
+    assert_eq!(old_kind.check_latest(&NONCE, after.tip(), &after.epochs), Err(ProofError::OtherEraAttested));
 }

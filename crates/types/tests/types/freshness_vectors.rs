@@ -5,6 +5,7 @@ use switchyard_types::FaultModel::{Byzantine, Crash};
 use switchyard_types::*;
 
 use crate::freshness::{NONCE, block, proof};
+use crate::history::History;
 use crate::network::*;
 use crate::standing::{decision, recovery};
 
@@ -107,8 +108,27 @@ fn crash() -> Value {
     json!({"genesis": network.genesis, "cases": cases})
 }
 
+fn version_5() -> Value {
+    use Shows::*;
+    let network = Network::in_version(FormatVersion::V4, 4, Byzantine);
+    let founded = History { epochs: network.epochs(), blocks: vec![network.genesis.header()] }.paid(1);
+    let activated = founded.changed(|next| next.version = FormatVersion::V5);
+    let grown = activated.with_newcomer();
+    let [before, after, among_five] = [&founded, &activated, &grown].map(|its| (&its.epochs, its.tip()));
+    let by = |its: &History, signers| proof(&its.epochs, &[(signers, Some(1))]);
+    let cases = [
+        case("a quorum attests the era", after, by(&activated, 3), Latest),
+        case("attestations without an era, in version 5", after, by(&founded, 4), Nothing),
+        case("an era of version 5, for a reader in version 4", before, by(&activated, 4), Nothing),
+        case("an era that the reader has missed", after, by(&grown, 4), Nothing),
+        case("three of five, after an admission", among_five, by(&grown, 3), Nothing),
+        case("four of five, after an admission", among_five, by(&grown, 4), Latest),
+    ];
+    json!({"genesis": network.genesis, "cases": cases})
+}
+
 fn vectors() -> String {
-    format!("{:#}\n", json!([byzantine(), crash()]))
+    format!("{:#}\n", json!([byzantine(), crash(), version_5()]))
 }
 
 #[test]

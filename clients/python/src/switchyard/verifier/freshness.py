@@ -8,6 +8,8 @@ from .genesis import Genesis, Model, liars_max
 
 # A validator, the height that it has sealed if it may vote, and its signature.
 _Attestation = tuple[int, int | None, bytes]
+# How the sibling that names an era begins.
+_ERA_TAG = b"era of 5"
 
 
 def check_standing(genesis: Genesis, epochs: Epochs, nonce: bytes, proof: bytes) -> None:
@@ -34,20 +36,27 @@ def _read_attestation(reader: Reader) -> _Attestation:
 
 
 def _sealed_heights(genesis: Genesis, epoch: Epoch, nonce: bytes, proof: bytes) -> list[int]:
-    """Checks that enough validators attest the epoch's generation, and returns the voters' heights."""
+    """Checks that enough validators attest the epoch's generation and era, and returns the voters' heights."""
     reader = Reader(proof)
     node = digest("nonce", nonce)
-    for is_right, sibling in reader.listed(lambda reader: (reader.flag(), reader.digest())):
+    path = reader.listed(lambda reader: (reader.flag(), reader.digest()))
+    for is_right, sibling in path:
         node = digest("entry node", node + sibling if is_right else sibling + node)
     root, generation, attestations = reader.digest(), reader.digest(), reader.listed(_read_attestation)
     require(reader.position == len(proof), "bytes are left over")
     require(node == root, "the proof is not for this nonce")
     require(generation == epoch.generation, "the validators attest another generation")
+    named = [sibling for is_right, sibling in path[-1:] if is_right and sibling.startswith(_ERA_TAG)]
+    own = [_ERA_TAG + epoch.era.id[len(_ERA_TAG) :]] if epoch.era and epoch.version >= 5 else []
+    require(named == own, "the validators attest another era")
 
     count = len(epoch.members())
     epoch.require_signers([signer for signer, _, _ in attestations])
     liars = liars_max(count) if epoch.model is Model.BYZANTINE else 0
-    require(len(attestations) > count - epoch.model.quorum(count) + liars, "too few validators attest")
+    needed = count - epoch.model.quorum(count) + liars + 1
+    if epoch.version >= 5 and list(epoch.members()) != list(range(len(genesis.validator_keys))):
+        needed = epoch.model.quorum(count)
+    require(len(attestations) >= needed, "too few validators attest")
     for signer, sealed, signature in attestations:
         message = root + generation + optional(None if sealed is None else uint(sealed, 8))
         signed = signed_bytes(Purpose.FRESHNESS, genesis.network_id, message)

@@ -7,9 +7,14 @@
 //! 2. It asks for the handoffs of each peer that is in an era which it does not know.
 //! 3. If those retire the keys that it goes by, its links take the later keys.
 //! 4. If they part from the chain that it knows, and retired keys could have made that, it waits. Only a checkpoint can choose.
+//!
+//! If it hears no such validator, fewer than a quorum must not be able to mislead it:
+//!
+//! 5. It copies only once a quorum has attested the newest era that it knows, or the members' decision names it. The one
+//!    exception is that every other member has spoken, since nobody is then left to tell it more.
 
 use super::*;
-use crate::wire::Request;
+use crate::wire::{Heartbeat, Request};
 
 /// How often a peer that stays in an unknown era is asked again.
 const INQUIRY_REPEAT: std::time::Duration = ms(5000);
@@ -21,6 +26,10 @@ pub struct Newcomer {
     inquiries: Map<ValidatorId, (EpochNumber, Time)>,
     /// Rule 4 holds even after one chain's validators have fallen silent, since those may be the honest ones.
     is_torn: bool,
+    /// The era in which each peer has last attested its chain. Its link shows that it has the key.
+    attesters: Map<ValidatorId, Era>,
+    /// A quorum has attested it, and so it goes on copying while members leave or later eras begin.
+    attested: Option<Era>,
 }
 
 impl Core {
@@ -38,9 +47,8 @@ impl Core {
         self.is_adrift() && !self.lineages.remembers
     }
 
-    /// Rule 1. One that knows later keys than the founders' can tell when it has heard everybody.
+    /// Rule 1. One that remembers its epochs can tell when it has heard everybody. A checkpoint's keys may be long replaced.
     pub(super) fn is_hearing_peers(&self) -> bool {
-        let knows_keys = self.lineages.remembers || self.newcomer.checkpoint.is_some();
         let has_heard_all = || {
             self.peers.others().all(|peer| self.lineages.has_heard(peer))
                 && !self.lineages.lacks_any_proof(&self.chain.epochs)
@@ -48,7 +56,35 @@ impl Core {
         self.recovery.is_hearing(self.now)
             && self.is_adrift()
             && self.config.earlier_start.is_none()
-            && !(knows_keys && has_heard_all())
+            && !(self.lineages.remembers && has_heard_all())
+    }
+
+    pub(super) fn note_attester(&mut self, peer: ValidatorId, heartbeat: &Heartbeat) {
+        if !self.is_new() {
+            return;
+        }
+        match heartbeat.lineage.attests {
+            true => self.newcomer.attesters.insert(peer, heartbeat.position.era),
+            false => self.newcomer.attesters.remove(&peer),
+        };
+        if !self.recovery.is_hearing(self.now) && self.is_newest_era_attested() {
+            self.newcomer.attested = Some(self.furthest_epochs().current().era());
+        }
+    }
+
+    fn is_newest_era_attested(&self) -> bool {
+        let newest = self.furthest_epochs().current();
+        let attests = |peer: &ValidatorId| self.newcomer.attesters.get(peer) == Some(&newest.era());
+        newest.committee().validators().filter(attests).count() >= newest.quorum()
+    }
+
+    /// Rule 5, but for the decision.
+    pub(super) fn is_informed(&self) -> bool {
+        let epochs = self.furthest_epochs();
+        let has_spoken = |member: ValidatorId| member == self.me() || self.lineages.has_heard(member);
+        self.newcomer.attested.is_some_and(|era| epochs.has_era(era))
+            || self.is_newest_era_attested()
+            || epochs.current().committee().validators().all(has_spoken)
     }
 
     /// Rule 4.

@@ -20,13 +20,14 @@ impl Core {
     pub(super) fn answer_probes(&mut self) {
         for _ in 0..ATTESTATIONS_PER_FLUSH_MAX {
             let Some((prober, root)) = self.probers.next(self.now) else { return };
+            let root = self.chain.epochs.bind_to_era(root);
             if let Some((generation, attestation)) = self.attest(root) {
                 self.outbox.send_to(prober, &Message::Attestation { root, generation, attestation });
             }
         }
     }
 
-    /// A peer of another generation is behind, ahead or on another chain. If that changes, it answers a repeat.
+    /// A peer of another generation or era is behind, ahead or on another chain. If that changes, it answers a repeat.
     pub(super) fn on_attestation(
         &mut self,
         from: ValidatorId,
@@ -50,8 +51,9 @@ impl Core {
     }
 
     pub(super) fn settle_reads(&mut self) {
-        if let Some(root) = self.reads.start_probe(self.now) {
+        if let Some(root) = self.reads.start_probe(self.now, &self.chain.epochs) {
             self.outbox.send(Recipient::Others, &Message::Probe { root });
+            let root = self.chain.epochs.bind_to_era(root);
             if let Some((_, own)) = self.attest(root) {
                 self.reads.take_answer(self.me(), root, own, &self.chain.epochs);
             }

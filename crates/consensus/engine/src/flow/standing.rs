@@ -75,6 +75,7 @@ impl Core {
     /// Halts if a recovery has given up this chain. A peer on another chain is neither a voter nor ahead.
     pub(super) fn compare_chains(&mut self, from: ValidatorId, heartbeat: &mut Heartbeat) {
         self.inquire_into(from, heartbeat.position.era);
+        self.note_attester(from, heartbeat);
         let (epochs, own) = (&self.chain.epochs, self.chain.position());
         let is_on_this_chain =
             self.lineages.take(from, (heartbeat.position, heartbeat.lineage), (epochs, own));
@@ -111,13 +112,10 @@ impl Core {
         Some(self.lineages.standstills().filter(is_guide).collect())
     }
 
-    /// It remembers nothing, and those that it hears may all have missed a recovery. They are then too few to go on without
+    /// It remembers nothing, and those that it hears may have missed a recovery, or lie. They are then too few to go on without
     /// the members' decision, so it loses nothing by waiting for that.
     pub(super) fn is_lost(&self) -> bool {
-        self.is_following()
-            && !self.lineages.remembers
-            && !self.lineages.is_informed(self.proved_epochs())
-            && !self.recovery.is_summoned
+        self.is_following() && !self.lineages.remembers && !self.is_informed() && !self.recovery.is_summoned
     }
 
     /// Whether a certificate that `from` passes on may lead this validator anywhere.

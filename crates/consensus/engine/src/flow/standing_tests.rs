@@ -221,6 +221,8 @@ fn a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_pee
     hear_attestation(&mut core, PEERS[0], true);
     assert!(!core.attests() && core.attest(Digest::ZERO).is_none() && !core.is_guided_by(PEERS[0]));
     hear_attestation(&mut core, PEERS[1], true);
+    assert!(!core.is_guided_by(PEERS[0]));
+    hear_attestation(&mut core, PEERS[2], true);
     assert!(core.is_guided_by(PEERS[0]));
 }
 
@@ -250,10 +252,9 @@ fn a_decision_without_approvals_has_a_new_machine_copy_only_from_a_standstill() 
     }
 }
 
-/// A known issue. One peer has missed the recovery. Another has sealed it, and lies. The third is away.
+/// One peer has missed the recovery. Another has sealed it, and lies. The third is away.
 #[test]
-#[should_panic(expected = "a liar's word made it copy")]
-fn known_bug_a_liar_that_attests_a_given_up_chain_has_a_new_machine_copy_it() {
+fn a_liar_that_attests_a_given_up_chain_has_no_new_machine_copy_it() {
     let mut core = laggard(Height(1));
     core.now = LATER;
     core.follow("its disk is empty".into());
@@ -424,6 +425,36 @@ fn known_bug_a_new_machine_waits_before_it_catches_up() {
     assert!(is_guided_after(2000), "it waits although it has heard every peer");
 }
 
+/// A liar shows it a first recovery, which a second has given up.
+#[test]
+fn the_proof_of_a_recovery_has_no_new_machine_copy_its_chain_before_a_quorum_attests_it() {
+    let mut core = laggard(Height(1));
+    core.now = LATER;
+    core.follow("its disk is empty".into());
+    let first = recovery(&core, 9);
+    for (peer, is_guided) in PEERS.into_iter().zip([false, false, true]) {
+        hear_of(&mut core, peer, &first);
+        core.on_recovery(peer, std::slice::from_ref(&first));
+        assert_eq!(core.is_guided_by(PEERS[0]), is_guided);
+    }
+}
+
+/// Thieves of the checkpoint's keys pose as every peer. An honest one, with its new key, dials a second later.
+#[test]
+fn thieves_that_attest_an_old_checkpoints_era_do_not_keep_a_new_machine_from_an_honest_peer() {
+    let mut core = laggard(Height(1));
+    core.follow("its disk is empty".into());
+    core.on_checkpoint(core.chain.epochs.clone().pinned());
+    PEERS.into_iter().for_each(|peer| hear_attestation(&mut core, peer, true));
+    assert!(!takes_the_forgery(&mut core), "it has not waited for the honest peer");
+
+    core.now = core.now + ms(1000);
+    let next = new_keys(&core, 1).header.next_epoch.map(|next| *next);
+    core.on_proved(chain_of(&core, certify_with(&core, (Round(0), 2), Digest([2; 32]), 2, next)));
+    core.now = LATER;
+    assert!(!takes_the_forgery(&mut core));
+}
+
 fn show(core: &mut Core, handoff: &Handoff) {
     hear_of(core, PEERS[2], handoff);
     core.on_frame(PEERS[2], &Message::Eras(vec![handoff.clone()]).encode());
@@ -534,10 +565,10 @@ fn known_bug_a_machine_that_a_decision_names_copies_a_forgery_that_few_deny() {
     assert!(!takes_the_forgery(&mut core), "one denial did not stop it");
 }
 
-/// A known issue. The peers are thieves of the founding keys, and no honest validator is within reach.
+/// No design can prevent it. The peers are thieves of a quorum of the only keys that it knows, and it hears nobody else.
 #[test]
 #[should_panic(expected = "the founding keys made it copy")]
-fn known_bug_a_new_machine_that_hears_only_thieves_copies_their_chain() {
+fn limit_a_new_machine_that_hears_only_thieves_copies_their_chain() {
     let mut core = new_machine();
     let forged = block(&core, 1, 7);
     push(&mut core, Vec::new(), forged);

@@ -156,13 +156,6 @@ impl Lineages {
         }
     }
 
-    /// Whether a validator that remembers nothing has heard all that could tell it of a recovery.
-    pub fn is_informed(&self, own: &EpochChain) -> bool {
-        let (size, attesters) =
-            (own.current().committee().size(), self.words.values().filter(|word| word.attests).count());
-        self.later.is_some() || attesters > size - own.least_quorum() || self.words.len() + 1 == size
-    }
-
     pub fn has_heard(&self, peer: ValidatorId) -> bool {
         self.words.contains_key(&peer)
     }

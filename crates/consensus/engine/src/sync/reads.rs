@@ -11,6 +11,8 @@ use crate::{ReadQuestion, ReadVerdict};
 
 struct Probe {
     root: Digest,
+    /// The root as the answers sign it, which is bound to this validator's era.
+    signed_root: Digest,
     /// It answers the questions up to this one.
     token: u64,
     /// The newest of those that wants the latest state, or 0.
@@ -72,11 +74,21 @@ impl Reads {
     }
 
     /// The root of a probe to send now, if one is due.
-    pub fn start_probe(&mut self, now: Time) -> Option<Digest> {
+    pub fn start_probe(&mut self, now: Time, epochs: &EpochChain) -> Option<Digest> {
+        self.follow(epochs);
         self.due().filter(|&due| due <= now)?;
         if let Some(ReadQuestion { token, root, .. }) = self.unprobed.take() {
             let (latest_wanted, (answers, checked)) = (self.latest_wanted, Default::default());
-            self.probes.push_back(Probe { root, token, latest_wanted, sent: now, answers, checked });
+            let signed_root = epochs.bind_to_era(root);
+            self.probes.push_back(Probe {
+                root,
+                signed_root,
+                token,
+                latest_wanted,
+                sent: now,
+                answers,
+                checked,
+            });
         }
         self.last_sent = Some(now);
         self.probes.back().map(|probe| probe.root)
@@ -89,7 +101,7 @@ impl Reads {
     /// The answer names the generation of `epochs`.
     pub fn take_answer(&mut self, from: ValidatorId, root: Digest, answer: Attestation, epochs: &EpochChain) {
         self.follow(epochs);
-        let Some(probe) = self.probes.iter_mut().rfind(|probe| probe.root == root) else { return };
+        let Some(probe) = self.probes.iter_mut().rfind(|probe| probe.signed_root == root) else { return };
         let adds_nothing =
             |known: &Attestation| answer.sealed.is_none_or(|sealed| known.is_covered_by(sealed));
         if !probe.answers.get(&from).is_some_and(adds_nothing) {
@@ -106,7 +118,7 @@ impl Reads {
         self.follow(epochs);
         let Self { probes, latest_settled, standing_settled, forgers, .. } = self;
         probes.retain(|probe| probe.token > *standing_settled || probe.latest_wanted > *latest_settled);
-        let (quorum, attesters) = (epochs.current().quorum(), epochs.current().attesters_needed());
+        let (quorum, attesters) = (epochs.current().quorum(), epochs.attesters_needed(epochs.current()));
         probes.iter_mut().rev().find_map(|probe| {
             let verdict = if probe.latest_wanted > *latest_settled
                 && let Some(proof) = probe.prove(quorum, |one| one.is_covered_by(certified), epochs, forgers)
@@ -144,7 +156,10 @@ impl Reads {
     /// A new era may have other keys or another generation, so the peers are asked again at once.
     fn follow(&mut self, epochs: &EpochChain) {
         if std::mem::replace(&mut self.era, epochs.current().era()) != epochs.current().era() {
-            self.probes.iter_mut().for_each(|probe| probe.answers.clear());
+            for probe in &mut self.probes {
+                probe.answers.clear();
+                probe.signed_root = epochs.bind_to_era(probe.root);
+            }
             (self.last_sent, self.forgers) = Default::default();
         }
     }
@@ -158,18 +173,17 @@ impl Probe {
         counts: impl Fn(&Attestation) -> bool,
         epochs: &EpochChain,
         forgers: &mut ValidatorSet,
-    ) -> Option<Arc<Attestations>> {
+    ) -> Option<Arc<FreshnessProof>> {
         while self.answers.values().filter(|one| counts(one)).count() >= needed {
             let counting = self.answers.iter().filter(|(_, one)| counts(one));
             let signed: Vec<_> = counting.map(|(signer, one)| (*signer, *one)).take(needed).collect();
             let unchecked: Vec<_> =
                 signed.iter().copied().filter(|one| !self.checked.contains(one.0)).collect();
             if self.check(&unchecked, epochs) {
-                return Some(Arc::new(Attestations {
-                    root: self.root,
-                    generation: epochs.generation(),
-                    signed,
-                }));
+                let attestations =
+                    Attestations { root: self.signed_root, generation: epochs.generation(), signed };
+                let path = Vec::from_iter(epochs.era_sibling(epochs.current().epoch));
+                return Some(Arc::new(FreshnessProof { path, attestations }));
             }
             for one @ (signer, _) in unchecked {
                 if !self.check(&[one], epochs) {
@@ -183,7 +197,8 @@ impl Probe {
 
     /// Whether all the signatures are good.
     fn check(&mut self, signed: &[(ValidatorId, Attestation)], epochs: &EpochChain) -> bool {
-        let all = Attestations { root: self.root, generation: epochs.generation(), signed: signed.to_vec() };
+        let all =
+            Attestations { root: self.signed_root, generation: epochs.generation(), signed: signed.to_vec() };
         let are_good = all.check_signatures(epochs.network(), epochs.current()).is_ok();
         if are_good {
             signed.iter().for_each(|(signer, _)| _ = self.checked.insert(*signer));

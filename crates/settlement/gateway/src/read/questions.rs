@@ -23,17 +23,18 @@ pub struct Attested {
     pub height: Height,
     /// The attestations count in this epoch.
     pub epoch: EpochNumber,
-    /// Empty unless the read has a nonce.
+    /// From the read's nonce, if it has one, to the root of the question.
     path: Vec<Sibling>,
-    attestations: Arc<Attestations>,
+    /// The engine's proof, for the root of its question.
+    above: Arc<FreshnessProof>,
 }
 
 impl Attested {
     /// An encoded [`FreshnessProof`].
     pub fn proof(&self) -> Vec<u8> {
         encode(&FreshnessProof {
-            path: self.path.clone(),
-            attestations: Attestations::clone(&self.attestations),
+            path: [&self.path[..], &self.above.path].concat(),
+            attestations: self.above.attestations.clone(),
         })
     }
 }
@@ -116,12 +117,12 @@ impl Questions {
         Input::Read(ReadQuestion { token, root: self.second_tree(oldest, token).root(), wants_latest })
     }
 
-    /// Takes the engine's verdict, which it has reached in `epoch`. Each reader's path ends with `above`.
-    pub fn settle(&mut self, token: u64, verdict: &ReadVerdict, above: &[Sibling], epoch: EpochNumber) {
+    /// Takes the engine's verdict, which it has reached in `epoch`.
+    pub fn settle(&mut self, token: u64, verdict: &ReadVerdict, epoch: EpochNumber) {
         let Some(last) = self.open.iter().rposition(|question| question.token == token) else { return };
-        let (fresh, attestations) = match verdict {
-            ReadVerdict::Stands(attestations) => (None, attestations),
-            ReadVerdict::Fresh(height, attestations) => (Some(*height), attestations),
+        let (fresh, proof) = match verdict {
+            ReadVerdict::Stands(proof) => (None, proof),
+            ReadVerdict::Fresh(height, proof) => (Some(*height), proof),
             ReadVerdict::Behind => {
                 let refuse =
                     |question: &mut Question| question.waiters.retain(|(_, waiter)| !waiter.wants_latest);
@@ -135,15 +136,10 @@ impl Questions {
                 waiters.extract_if(.., |(_, waiter)| fresh.is_some() || !waiter.wants_latest)
             {
                 let path = |_| {
-                    let own =
-                        tree.sided_path(place).chain(second_tree.sided_path((*token - oldest) as usize));
-                    own.chain(above.iter().copied()).collect()
+                    tree.sided_path(place).chain(second_tree.sided_path((*token - oldest) as usize)).collect()
                 };
-                let (path, attestations) = (waiter.leaf.map(path).unwrap_or_default(), attestations.clone());
-                waiter
-                    .answer
-                    .send(Attested { height: fresh.unwrap_or_default(), epoch, path, attestations })
-                    .ok();
+                let (path, above) = (waiter.leaf.map(path).unwrap_or_default(), proof.clone());
+                waiter.answer.send(Attested { height: fresh.unwrap_or_default(), epoch, path, above }).ok();
             }
         }
     }

@@ -34,8 +34,9 @@ pub const CONNECTIONS_BYTES: usize = 12 << 20;
 pub const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20, line_bytes: usize::MAX };
 
 /// The gateway leaves it to the engine to check signatures.
-pub fn unsigned(root: Digest) -> Arc<Attestations> {
-    Arc::new(Attestations { root, generation: Generation(Digest::ZERO), signed: Vec::new() })
+pub fn unsigned(root: Digest) -> Arc<FreshnessProof> {
+    let attestations = Attestations { root, generation: Generation(Digest::ZERO), signed: Vec::new() };
+    Arc::new(FreshnessProof { path: Vec::new(), attestations })
 }
 
 pub fn fresh_at(height: Height) -> ReadVerdict {

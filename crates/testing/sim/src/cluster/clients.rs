@@ -246,15 +246,8 @@ impl Cluster {
         self.clients.stood == Some(read)
     }
 
-    fn check_as_client(
-        &mut self,
-        machine: MachineId,
-        read: Read,
-        height: Height,
-        attestations: &Attestations,
-    ) {
-        let (chain, proof) =
-            (&self.witness.chain, FreshnessProof { path: Vec::new(), attestations: attestations.clone() });
+    fn check_as_client(&mut self, machine: MachineId, read: Read, height: Height, proof: &FreshnessProof) {
+        let chain = &self.witness.chain;
         if let Some(header) = chain.headers().get(height.0 as usize).filter(|_| self.is_honest(machine)) {
             let checked = proof.check_latest(&read.nonce(), header, chain.epochs());
             self.enforce(machine, checked.map_err(|error| Violation::BadFreshness { height, error }));
@@ -271,8 +264,8 @@ impl Cluster {
                 self.clients.stood = Some(Read(token));
                 return;
             }
-            ReadVerdict::Fresh(height, attestations) => {
-                self.check_as_client(machine, Read(token), height, &attestations);
+            ReadVerdict::Fresh(height, proof) => {
+                self.check_as_client(machine, Read(token), height, &proof);
                 Some(height)
             }
             ReadVerdict::Behind => None,
