@@ -1,14 +1,17 @@
-//! What the adapter takes from a message. These few elements have kept their names through all versions of the schemas, and
-//! the rest is for the payee's bank to judge.
+//! What the adapter takes from a message. These few elements have kept their names through all versions of the schemas.
+//! [`Terms`] has the conditions of a payment, and the rest is for the payee's bank to judge.
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use roxmltree::Node;
 
 use super::copy::{ESCAPE_BYTES_MAX, Part, essence};
 use super::date::{SettlementDate, zone_of};
 use super::frame::{Frame, TOTALS};
 use super::mention::{Mention, mentions};
+use super::summary::Summary;
+use super::terms::{Heading, Terms};
 use super::xml::{self, Element, Rules};
 use crate::money::Decimal;
 use crate::problem::{Kind, Result, require};
@@ -34,7 +37,7 @@ pub enum Message {
     Answers(Vec<Mention>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Form {
     /// A pacs.008, which is held until the payee answers.
     Instant,
@@ -45,7 +48,7 @@ pub enum Form {
 }
 
 /// A payment's identifiers. A return has those of its original.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Ids {
     pub instruction: String,
     pub end_to_end: String,
@@ -55,24 +58,18 @@ pub struct Ids {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Instruction {
-    pub form: Form,
-    pub ids: Ids,
-    /// A bank, by its BIC or its id in a clearing system.
-    pub payer: String,
-    pub payee: String,
+    pub summary: Summary,
     pub amount: Decimal,
-    pub currency: String,
     pub date: Option<SettlementDate>,
     /// The day of its `CreDtTm`.
     pub created: Option<SettlementDate>,
-    /// Its `DbtrAgt` and its `CdtrAgt`.
-    pub end_agents: [Option<String>; 2],
-    pub message_id: String,
     /// What its digest covers of its element.
     pub essence: String,
     /// Its whole element.
     contents: String,
     pub frame: Arc<Frame>,
+    /// An error if it must not be paid anew. Its message is still read, since an earlier release may have paid it.
+    pub terms: Result<Terms>,
 }
 
 impl Instruction {
@@ -161,7 +158,8 @@ fn payments<'a>(
     let creation = header.text("CreDtTm").ok().flatten().unwrap_or_default();
     let zone = zone_of(&creation);
     let created = creation.get(..10).and_then(|day| SettlementDate::parse(day, zone).ok());
-    let mut copied = 0;
+    let (mut copied, terms_hash) = (0, blake3::hash(frame.terms.as_bytes()).into());
+    let heading = Heading::read(root);
     let read = |one: Element<'a>| {
         let party = |role: &Role, others| {
             role.bank(one, others)?
@@ -178,7 +176,8 @@ fn payments<'a>(
         let date = one.text("IntrBkSttlmDt")?;
         let date = date.as_ref().or(shared_date.as_ref());
         let date = date.map(|text| SettlementDate::parse(text, zone)).transpose();
-        Ok(Instruction {
+        let essence = essence(whole)?;
+        let summary = Summary {
             form: match family {
                 "pacs.008" => Form::Instant,
                 "pacs.009" => Form::Transfer,
@@ -189,16 +188,25 @@ fn payments<'a>(
             ids: ids(one, if is_return { "Orgnl" } else { "PmtId/" })?,
             payer: party(&instructing, payers)?,
             payee: party(&instructed, payees)?,
-            amount: Decimal::parse(&one.required(amount)?)?,
             currency: currency(one.at(amount)?, rules)?.unwrap_or_default().into(),
-            date: date?,
-            created,
             end_agents: ["DbtrAgt", "CdtrAgt"]
                 .map(|path| agent(one, path).ok()?.filter(|name| !name.is_empty())),
             message_id: message_id.into(),
-            essence: essence(whole)?,
+            terms_hash,
+            essence_hash: blake3::hash(essence.as_bytes()).into(),
+        };
+        Ok(Instruction {
+            summary,
+            amount: Decimal::parse(&one.required(amount)?)?,
+            date: date?,
+            created,
+            essence,
             contents,
             frame: frame.clone(),
+            terms: heading
+                .as_ref()
+                .map_err(Clone::clone)
+                .and_then(|its| its.of_payment(one, [payers, payees])),
         })
     };
     let all = transactions(root, element)?.into_iter().map(read).collect::<Result<Vec<_>>>()?;
@@ -278,12 +286,16 @@ pub fn agent(parent: Element, path: &str) -> Result<Option<String>> {
             return Ok(Some(bic));
         }
     }
+    bank.0.map(|_| clearing_id(bank)).transpose()
+}
+
+/// That of a `FinInstnId`, or else nothing.
+pub fn clearing_id(bank: Element) -> Result<String> {
     let member = bank.at("ClrSysMmbId")?;
-    let name = match (id(member, "ClrSysId/Cd")?, id(member, "MmbId")?) {
+    Ok(match (id(member, "ClrSysId/Cd")?, id(member, "MmbId")?) {
         (system, id) if system.is_empty() || id.is_empty() => id,
         (system, id) => format!("{system}:{id}"),
-    };
-    Ok(bank.0.map(|_| name))
+    })
 }
 
 /// It refuses a `Ccy` with a prefix, since readers differ in whether that is the currency.
