@@ -11,6 +11,8 @@
 //!    client has been idle. The look waits much longer while more of those are silent than can be faulty. It does not wait for
 //!    ever, since a proxy may accept what it never passes on.
 //! 5. No look waits again for an address whose silence goes on. The client keeps a question open there, to notice its end.
+//!
+//! So a look is a lease, and whoever makes a recovery [waits it out](RECOVERY_NOTICE) before calling the recovery done.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +40,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(15);
 /// How long after its end a look covers answers. The next begins when half of this has passed.
 const COVER: Duration = Duration::from_secs(5);
+/// This long after a recovery, no client answers by a look from before it, unless rule 4 has held that look open.
+pub const RECOVERY_NOTICE: Duration = COVER.saturating_add(SILENCE_MAX);
 /// Late replies are heard for this long, and then until the next look has begun.
 const LISTENING_MAX: Duration = Duration::from_secs(30);
 

@@ -421,6 +421,17 @@ fn a_feed_goes_back_to_the_first_recovery_if_newer_backups_give_that_up() {
 /// A copy of the network that never hears of the recovery plays the liar, at validator 0's address.
 /// The chain that is given up goes on running, and clients are `shown` it in place of these validators.
 pub fn recover_beside_old_machines(doomed: &mut Doomed, shown: &[usize]) -> Net {
+    let old = move_to_old_machines(doomed);
+    doomed.restore_and_recover(&ALL);
+    let [new_apis, old_apis] =
+        [&doomed.net, &old].map(|net| Network::load(&net.folder.path("")).unwrap().validators);
+    let swap = |addresses: String, its: &usize| addresses.replace(&new_apis[*its].api, &old_apis[*its].api);
+    doomed.net.folder.write("network.toml", &shown.iter().fold(doomed.net.folder.read("network.toml"), swap));
+    old
+}
+
+/// The validators go on at other addresses.
+pub fn move_to_old_machines(doomed: &mut Doomed) -> Net {
     doomed.net.processes.kill_all();
     let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     spec.test = Network::load(&doomed.net.folder.path("")).unwrap().genesis.test.unwrap();
@@ -433,11 +444,6 @@ pub fn recover_beside_old_machines(doomed: &mut Doomed, shown: &[usize]) -> Net 
     }
     std::fs::copy(doomed.net.folder.path("genesis.json"), old.folder.path("genesis.json")).unwrap();
     old.start_all();
-    doomed.restore_and_recover(&ALL);
-    let [new_apis, old_apis] =
-        [&doomed.net, &old].map(|net| Network::load(&net.folder.path("")).unwrap().validators);
-    let swap = |addresses: String, its: &usize| addresses.replace(&new_apis[*its].api, &old_apis[*its].api);
-    doomed.net.folder.write("network.toml", &shown.iter().fold(doomed.net.folder.read("network.toml"), swap));
     old
 }
 

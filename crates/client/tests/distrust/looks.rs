@@ -86,16 +86,28 @@ async fn an_idle_client_goes_on_listening_to_a_silent_address() {
     assert!(!is_misled(&net).await);
 }
 
-/// A known issue. Otherwise every answer would have to wait for the most distant validator.
+/// The recovery comes at any point between two looks of a busy client.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the last look still covers the answer")]
-async fn known_bug_a_running_client_believes_old_machines_until_its_next_look() {
+async fn a_running_client_has_left_the_old_machines_once_a_recovery_is_called_done() {
     tick_while_idle();
-    let net = three_blocks(&[MissedRecovery; 6]);
-    net.move_away(6, Duration::from_millis(500));
-    net.client.latest_header().await.unwrap();
-    net.chain.lock().give_up_all();
-    assert!(!is_misled(&net).await, "the last look still covers the answer");
+    let step = Duration::from_millis(250);
+    for steps_before in 0..14 {
+        let net = three_blocks(&[MissedRecovery; 6]);
+        net.move_away(6, Duration::from_millis(500));
+        for _ in 0..=steps_before {
+            net.client.latest_header().await.unwrap();
+            tokio::time::sleep(step).await;
+        }
+        net.chain.lock().give_up_all();
+        let done = tokio::time::Instant::now() + switchyard_client::RECOVERY_NOTICE;
+        // Every other client is idle meanwhile.
+        while steps_before % 2 == 0 && tokio::time::Instant::now() + 2 * step < done {
+            is_misled(&net).await;
+            tokio::time::sleep(step).await;
+        }
+        tokio::time::sleep_until(done).await;
+        assert!(!is_misled(&net).await, "the last look still covers the answer");
+    }
 }
 
 /// A network of version 5 with three blocks, whose first validators behave as given.

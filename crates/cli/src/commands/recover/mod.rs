@@ -351,11 +351,13 @@ async fn submit(
     loop {
         let is_recovered = findings.has_carried_out(decision) && findings.has_quorum();
         if is_recovered {
-            let patience_ends =
-                deadline.min(*recovered_at.get_or_insert(Instant::now()) + STRAGGLERS_WAIT_MAX);
+            let since = *recovered_at.get_or_insert(Instant::now());
+            let patience_ends = deadline.min(since + STRAGGLERS_WAIT_MAX);
             if findings.stragglers(decision).iter().all(|its| asking.without.contains(its))
                 || Instant::now() > patience_ends
             {
+                // Until then, a running client may still believe old machines.
+                tokio::time::sleep_until(since + switchyard_client::RECOVERY_NOTICE).await;
                 return Ok(findings);
             }
         }
