@@ -2,8 +2,8 @@
 
 The last release founds a network with an archiver and two banks' adapters. Each process is then upgraded in
 turn, and a validator, the archiver and an adapter each take a step back. Then the new version is activated.
-Both releases' commands and the banks pay all the while. No payment may fail, be lost or be made twice, and
-every ISO 20022 message must reach its payee.
+Both releases' commands pay all the while, singly and in files of a thousand lines, and so do the banks.
+No payment may fail, be lost or be made twice, and every ISO 20022 message must reach its payee.
 """
 
 import copy
@@ -19,6 +19,7 @@ from vault import await_archived, observer, stop
 LAST, THIS = os.path.join(os.environ["OLD"], "switchyard-080"), BINARY
 DIRECTORY = listing(A, 8001, EUR=40) + listing(B, 8002, EUR=41)
 PATIENCE = 90
+FILE_LINES = 1000
 
 
 def under(net, binary):
@@ -42,10 +43,10 @@ def persist(call, is_final):
 
 
 class Payer:
-    """Makes payment after payment. Each has a number, and takes 1 from `account`."""
+    """Makes payment after payment. Each has a number, and takes `amount` from `account`."""
 
-    def __init__(self, account, pay):
-        self.account, self.pay, self.count = account, pay, 0
+    def __init__(self, account, pay, amount=1):
+        self.account, self.pay, self.amount, self.count = account, pay, amount, 0
         self.ended = threading.Event()
         self.run = later(self.go_on)
 
@@ -63,6 +64,18 @@ def by_command(net, account):
         need(paid["exit"] == 0, paid)
 
     return Payer(account, pay)
+
+
+def by_file(net, account):
+    file = net.tmp / f"payments-{account}.csv"
+    file.write_text("from,to,amount\n" + "".join(f"{account},{10 + n % 20},1\n" for n in range(FILE_LINES)))
+
+    def pay(number):
+        results = net.tmp / f"results-{account}-{number}.csv"
+        paid = net.ask("submit", file, "--name", f"file-{number}", "--results", results, "--timeout", PATIENCE)
+        need(paid["exit"] == 0 and paid["settled"] == FILE_LINES, paid)
+
+    return Payer(account, pay, FILE_LINES)
 
 
 def in_json(bank, account):
@@ -114,6 +127,7 @@ def main(founded):
     banks = [IsoBank(last, member, 8001 + member, DIRECTORY).start() for member in (0, 1)]
     letters = [in_iso(banks[0], 40, A, B), in_iso(banks[1], 41, B, A)]
     plain = [by_command(last, 2), by_command(this, 3), in_json(banks[0], 4), in_json(banks[1], 5)]
+    plain += [by_file(last, 6), by_file(this, 7)]
     payers = letters + plain
     try:
         go_on(payers, "the last release alone")
@@ -148,7 +162,8 @@ def main(founded):
         repeat.result()
 
     for net, payer in itertools.product((last, this), plain):
-        need(net.gained(payer.account) == -payer.count, f"account {payer.account} has not paid {payer.count}")
+        total = payer.count * payer.amount
+        need(net.gained(payer.account) == -total, f"account {payer.account} has not paid {total}")
     need(this.gained(40) == letters[1].count - letters[0].count, "the banks' messages are not paid once each")
     for payer, bank in zip(letters, reversed(banks), strict=True):
 
@@ -163,7 +178,7 @@ def main(founded):
     for net in last, this:
         verdict = net.offline("verify", "--genesis", founded.dir / "genesis.json", receipt)
         need(verdict["exit"] == 0, verdict)
-    print(f"{sum(payer.count for payer in payers)} payments were each made once")
+    print(f"{sum(payer.count * payer.amount for payer in payers)} payments were each made once")
 
 
 with Net(4, *FLAGS, port=7400, binary=LAST) as network:

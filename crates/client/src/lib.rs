@@ -114,6 +114,7 @@ pub use job::{
     is_claim, refused_label,
 };
 pub use keys::{KeyRing, Keys, Signing};
+pub use look::RECOVERY_NOTICE;
 pub use names::FirstUses;
 pub use network::{Addresses, Credentials, Network};
 pub use payment_status::PaymentStatus;
