@@ -91,7 +91,7 @@ impl Doomed {
         }
     }
 
-    fn restore_and_recover(&mut self, restored: &[u16]) {
+    pub fn restore_and_recover(&mut self, restored: &[u16]) {
         self.restore(restored);
         let (folder, (paid, time)) = (&self.net.folder, &self.backed_up);
         await_stall_from(folder, restored, paid);
