@@ -42,11 +42,14 @@ A busy client asks all its addresses every 2.5 s, and a look covers its answers 
 |---|---|
 | A look for every answer | Each answer waits for the most distant validator, and for 1 s if one is silent. Release 0.6.0 did about this, and served 1,000 reads a second. |
 | A question that stays open at every address | Each client holds 49 streams open. The window shrinks to the time that a new connection takes, but nobody learns when it has closed. |
-| No block for 6 s after a recovery | Every recovery stops payments for longer, while the old machines pay on regardless. |
-| **Treat the look as a lease, and wait it out** | `recover submit` takes 6 s longer. Payments do not wait. |
+| No block for 7 s after a recovery | Every recovery stops payments for longer, while the old machines pay on regardless. |
+| **Treat the look as a lease, and wait it out** | `recover submit` takes 7 s longer. Payments do not wait. |
 
-The last was chosen. An answer from old machines during those 6 s is like one that they gave a moment before the decision: the recovery is still under way, and gives it up.
+The last was chosen. An answer from old machines during those 7 s is like one that they gave a moment before the decision: the recovery is still under way, and gives it up.
 What the members need is a moment after which that cannot happen, and the command's success is now that moment. After a loss they resume their accounts only then.
 
-A recovery without loss takes payments at once, so in those 6 s such a client can also miss a payment on the new chain. And a look that waits 15 s, because more validators than can be faulty accept a connection and stay silent, may rest on a reply from its start.
+The first build waited 6 s, and its test still showed a misled client. A later look asks only for the generation, and fetches the handoffs if that is news. At 500 ms a round trip, the look's one second
+ran out between the two, and the client answered although it had just been told of a recovery. Such an address now gets one more second.
+
+A recovery without loss takes payments at once, so in those 7 s such a client can also miss a payment on the new chain. And a look that waits 15 s, because more validators than can be faulty accept a connection and stay silent, may rest on a reply from its start.
 Both still take a quorum of old machines that run on.

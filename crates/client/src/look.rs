@@ -6,7 +6,8 @@
 //!
 //! 1. No answer is given without a look that has ended in the last few seconds. A busy client looks again in the background.
 //! 2. A look waits for every address, since any quorum of replies may be from old machines.
-//! 3. A client must work though it can reach only one validator, so it waits only a second.
+//! 3. A client must work though it can reach only one validator, so it waits only a second. An address that has
+//!    named another generation by then gets one more second to prove it.
 //! 4. An address that has just accepted a connection may be a paused validator. So may one that is still connected when a
 //!    client has been idle. The look waits much longer while more of those are silent than can be faulty. It does not wait for
 //!    ever, since a proxy may accept what it never passes on.
@@ -36,12 +37,14 @@ use crate::{Client, Error};
 
 /// How long a look waits for addresses that may be out of reach.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// How much longer it waits for the handoffs of an address that has replied with news.
+const PROOF_MAX: Duration = Duration::from_secs(1);
 /// How long it waits under rule 4. A call with a shorter timeout fails meanwhile.
 const PAUSE_MAX: Duration = Duration::from_secs(15);
 /// How long after its end a look covers answers. The next begins when half of this has passed.
 const COVER: Duration = Duration::from_secs(5);
 /// This long after a recovery, no client answers by a look from before it, unless rule 4 has held that look open.
-pub const RECOVERY_NOTICE: Duration = COVER.saturating_add(SILENCE_MAX);
+pub const RECOVERY_NOTICE: Duration = COVER.saturating_add(SILENCE_MAX).saturating_add(PROOF_MAX);
 /// Late replies are heard for this long, and then until the next look has begun.
 const LISTENING_MAX: Duration = Duration::from_secs(30);
 
@@ -120,6 +123,7 @@ impl Client {
                 needed: epoch.attesters_needed(epoch.current()),
                 faulty_max: epoch.current().committee().size() - epoch.current().quorum(),
                 patient_until: Instant::now() + SILENCE_MAX.min(self.timeout / 4),
+                proving: Arc::default(),
                 ends_at: Instant::now() + PAUSE_MAX,
             };
             let (listening, relieved) = oneshot::channel();
@@ -142,15 +146,18 @@ struct Survey {
     needed: usize,
     faulty_max: usize,
     patient_until: Instant,
+    /// Those that have named another generation.
+    proving: Arc<Mutex<ValidatorSet>>,
     ends_at: Instant,
 }
 
 impl Survey {
     async fn run(mut self, ended: oneshot::Sender<()>, relieved: oneshot::Receiver<()>) {
         let (unheard, last) = (self.looks.unheard.clone(), *self.looks.covered_since.read());
+        let proving = self.proving.clone();
         let listened_enough = join(sleep(LISTENING_MAX), relieved);
         let hear = async |link: Arc<Link>| {
-            let has_replied = ask_while_silent(&link, last.is_none()).await;
+            let has_replied = ask_while_silent(&link, last.is_none(), &proving).await;
             let Unheard { silent, mute } = &mut *unheard.lock();
             [silent, mute].into_iter().for_each(|set| set.remove(link.validator));
             // An observer can show a recovery, but it seals none, so its lack of one counts for nothing.
@@ -194,15 +201,19 @@ impl Survey {
         if self.needed > 0 && self.waiting.iter().filter(may_be_paused).count() > self.faulty_max {
             return Some(self.ends_at);
         }
-        self.waiting.iter().any(|link| !silent.contains(link.validator)).then_some(self.patient_until)
+        let proving = *self.proving.lock();
+        let awaited = self.waiting.iter().filter(|link| !silent.contains(link.validator));
+        let more =
+            |link: &Arc<Link>| if proving.contains(link.validator) { PROOF_MAX } else { Duration::ZERO };
+        awaited.map(|link| self.patient_until + more(link)).max()
     }
 }
 
 /// Whether it has replied. A connection that times out is tried again.
-async fn ask_while_silent(link: &Link, is_first: bool) -> bool {
+async fn ask_while_silent(link: &Link, is_first: bool, proving: &Mutex<ValidatorSet>) -> bool {
     loop {
         let began = Instant::now();
-        match ask(link, is_first).await {
+        match ask(link, is_first, proving).await {
             Err(Setback::Unreachable { .. }) if began.elapsed() > SILENCE_MAX => {}
             reply => return reply.is_ok(),
         }
@@ -211,7 +222,7 @@ async fn ask_while_silent(link: &Link, is_first: bool) -> bool {
 
 /// Only this address may answer, since a validator that carried the question would take it to its own peers. The first look
 /// fetches all the handoffs, and a later one only if the validator names an epoch or a generation that is news.
-async fn ask(link: &Link, is_first: bool) -> Result<(), Setback> {
+async fn ask(link: &Link, is_first: bool, proving: &Mutex<ValidatorSet>) -> Result<(), Setback> {
     if is_first {
         return link.chain.take_recovery(&link.api).await.map(drop);
     }
@@ -222,5 +233,8 @@ async fn ask(link: &Link, is_first: bool) -> Result<(), Setback> {
     let question = Question { challenge: vec![0; 16].into(), call: Some(call) }.encode_to_vec().into();
     let (word, _) =
         put(std::slice::from_ref(&link.api), WitnessRequest { question, validator: None }).await?;
+    if word.generation[..] != link.chain.generation().0.0 {
+        proving.lock().insert(link.validator);
+    }
     link.require_generation_of(&word).await
 }
