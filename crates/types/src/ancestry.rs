@@ -121,7 +121,12 @@ impl Header {
     }
 
     pub fn descends_from(&self, ancestor: &Self, ancestry: &[Digest]) -> bool {
-        let route = route(ancestor.height, self.height);
+        self.descends_from_block(ancestor.height, ancestor.hash(), ancestry)
+    }
+
+    /// The same for the `block` at `height`, of which only the hash is known.
+    pub fn descends_from_block(&self, height: Height, block: Digest, ancestry: &[Digest]) -> bool {
+        let route = route(height, self.height);
         let step = |below, ((_, shown), sibling): (&(_, Shown), &Digest)| match shown {
             Shown::Right(_) => node(below, *sibling),
             Shown::Left(_) | Shown::Older => node(*sibling, below),
@@ -129,6 +134,6 @@ impl Header {
         let root = self.parent_path().map(|path| node(path.older, climb(self.parent, &path.joined)));
         !route.is_empty()
             && route.len() == ancestry.len()
-            && root == Some(route.iter().zip(ancestry).fold(ancestor.hash(), step))
+            && root == Some(route.iter().zip(ancestry).fold(block, step))
     }
 }

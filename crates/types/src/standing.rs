@@ -38,7 +38,7 @@ impl EpochChain {
 
     /// If this chain, having come to `height`, has left the `standing` one, the highest block that the two can share. That
     /// is an upper bound: a recovery may build on blocks that were only sealed, and this chain may have their rivals. The
-    /// hash of its `newest` block, where that is known, exposes a rival of the recovery's base.
+    /// hash of its `newest` block, where that is known, exposes [such a rival](Self::standing_at).
     ///
     /// None if one of them may be an ancestor of the other. It does not say [which stands](Self::precedence).
     pub fn last_kept_by(&self, standing: &Self, height: Height, newest: Option<Digest>) -> Option<Height> {
@@ -54,9 +54,9 @@ impl EpochChain {
             (None, Some(theirs)) if newest == Some(theirs.hash()) => return None,
             (None, Some(theirs)) => bypass(self, theirs).unwrap_or(theirs.height),
         };
-        let is_rival =
-            |end: &Header| end.height == height.next() && newest.is_some_and(|its| its != end.parent);
-        let parting = if their_end.is_some_and(is_rival) { parting.min(height) } else { parting };
+        let is_rival = |own| matches!(standing.standing_at(height), StandingBlock::Only(its) if its != own);
+        let parting =
+            if their_end.is_some() && newest.is_some_and(is_rival) { parting.min(height) } else { parting };
         (parting <= height).then(|| Height(parting.0.saturating_sub(1)))
     }
 
@@ -96,13 +96,28 @@ impl EpochChain {
             && !self.handoffs().recoveries().all(|own| theirs.holds(own))
     }
 
-    /// `decision` is the one that a holder of `theirs` shows for its newest recovery.
+    /// `decision` is the one that a holder of `theirs` shows for its newest recovery. It counts only before version 5, when a
+    /// loss could go back to replaced keys for good.
     pub fn precedence(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
-        match self.missed_recoveries(theirs).next_back() {
-            Some(recovery) if self.is_vouched_for(theirs, recovery, decision) => {
-                if theirs.has_missed_a_recovery_of(self) { Precedence::Open } else { Precedence::Theirs }
-            }
-            _ => Precedence::Own,
+        match self.current().version < FormatVersion::V5 {
+            true => self.precedence_by_consent(theirs, decision),
+            false => self.precedence_if(theirs, |_| self.is_confirmed_by(theirs)),
+        }
+    }
+
+    /// The same for those who carry a recovery out, and so cannot wait for it to be confirmed: a validator whose own disk holds
+    /// `theirs`, and the members' commands.
+    pub fn precedence_by_consent(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
+        self.precedence_if(theirs, |recovery| {
+            self.is_confirmed_by(theirs) || self.has_consented_to(theirs, recovery, decision)
+        })
+    }
+
+    fn precedence_if(&self, theirs: &Self, is_believed: impl FnOnce(&Handoff) -> bool) -> Precedence {
+        match self.missed_recoveries(theirs).next_back().is_some_and(is_believed) {
+            true if theirs.has_missed_a_recovery_of(self) => Precedence::Open,
+            true => Precedence::Theirs,
+            false => Precedence::Own,
         }
     }
 
@@ -117,9 +132,10 @@ impl EpochChain {
         theirs.has_era(self.current().era()) || self.precedence(theirs, decision) != Precedence::Own
     }
 
-    /// Whether `theirs` knows all that this chain does, or has given the rest up.
+    /// Whether `theirs` knows all that this chain does, or has given the rest up [by consent](Self::precedence_by_consent).
     pub fn is_overtaken_by(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> bool {
-        theirs.has_era(self.current().era()) || self.gives_way_to(theirs, decision)
+        theirs.has_era(self.current().era())
+            || self.precedence_by_consent(theirs, decision) == Precedence::Theirs
     }
 
     /// Whether a decision on `base`, which is of the chain `kept`, would [give up a crash epoch](Undone::crash_epoch)
@@ -155,7 +171,9 @@ impl EpochChain {
         }
         let is_other_end =
             seal.slot.sequence >= certificate.statement.slot.sequence || seal.slot.round.is_decided();
-        !last.may_follow(height, hash) || epoch == last.epoch && is_other_end
+        !last.may_follow(height, hash)
+            || !self.standing_at(height).admits(hash)
+            || epoch == last.epoch && is_other_end
     }
 
     /// Checks that `certificate` makes proposals of `epoch` final on this chain. If they made no block, the `newest` may

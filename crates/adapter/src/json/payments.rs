@@ -211,7 +211,10 @@ pub async fn get_payment(
             let advice = "no payment has this key yet. To learn whether one is on its way, add ?from=ACCOUNT";
             let found =
                 adapter.find_sent(key, KeyLife::ForGood, |payer| caller.lists(payer), |_| true).await?;
-            return found.only()?.ok_or_else(|| Kind::Incomplete.because(advice));
+            return match found.only()? {
+                Some(payment) => Ok(payment),
+                None => adapter.require_five_days().await.and(Err(Kind::Incomplete.because(advice))),
+            };
         };
         adapter.own(&caller, from).await?;
         adapter.payment(&caller, key, &[from], KeyLife::ForGood).await

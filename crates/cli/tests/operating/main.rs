@@ -28,6 +28,7 @@ mod rolling;
 mod runbooks;
 mod short_genesis;
 mod slow_lines;
+mod sole_holders;
 mod status;
 mod suspension;
 mod switches;

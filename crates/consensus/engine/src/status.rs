@@ -96,6 +96,9 @@ pub struct EngineStatus {
     pub awaits_clocks: bool,
     /// Too few clocks bear out `network_time`, so only a payer whose clock shows `wall_time` can get a block.
     pub doubts_time: bool,
+    /// New holds, accepts or joins wait, since too few members' clocks agree.
+    #[serde(default)]
+    pub holds_await_clocks: bool,
     /// The engine's terms of the buffer cap, by owner.
     pub buffered_bytes: Vec<(String, usize)>,
     /// Every validator, this one included.
@@ -117,6 +120,9 @@ pub struct EngineStatus {
     /// How long before it was sent this status was taken.
     pub age_us: u64,
     pub key: Option<PublicKey>,
+    /// Its epoch lists another key. Its disk has all that it takes to vote once it is started with that one.
+    #[serde(default)]
+    pub awaits_key: bool,
     pub attests: bool,
     /// Its ledger falls short of its log, so it seals nothing, not even a decision.
     pub stands_still: bool,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
 use switchyard_door::Door;
-use switchyard_types::{EpochChain, NetworkId};
+use switchyard_types::NetworkId;
 
 use crate::access::Access;
 use crate::errands::Errands;
@@ -29,6 +29,7 @@ pub struct Context {
     pub submit_streams: Places,
     pub door: Door<Ticket>,
     pub batch_interval_us: AtomicU64,
+    pub clock_wait: parking_lot::Mutex<switchyard_engine::ClockWait>,
     pub is_slow: AtomicBool,
     pub pending: Pending,
     pub waiting: Waiting,
@@ -37,10 +38,7 @@ pub struct Context {
     pub errands: Errands,
     pub threads: Threads,
     pub blocks: BlockCache,
-    /// The chain that clients have proved with their decisions to recover.
-    pub shown_epochs: Mutex<Option<EpochChain>>,
-    /// The validator's own, as far as a decision has needed them.
-    pub held_epochs: Mutex<Option<EpochChain>>,
+    pub shown: Mutex<crate::decision::Shown>,
 }
 
 impl Context {
@@ -56,14 +54,14 @@ impl Context {
             submit_streams: Places::new(SUBMIT_STREAMS_MAX),
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
+            clock_wait: Default::default(),
             is_slow: AtomicBool::new(false),
             pending: Pending::default(),
             waiting: Waiting::new(),
             turns: Turns::new(),
             blocks: BlockCache::default(),
             threads,
-            shown_epochs: Mutex::default(),
-            held_epochs: Mutex::default(),
+            shown: Mutex::default(),
             config,
             sources,
             freshness,

@@ -10,6 +10,11 @@ fn founded() -> History {
     History::new(4, Byzantine).paid(1)
 }
 
+/// In version 4 a loss may go back to replaced keys, so approvals move a checker.
+fn founded_in_4() -> History {
+    History::in_version(FormatVersion::V4, 4, Byzantine).paid(1)
+}
+
 /// Whether `own` gives way to `theirs`, whose newest recovery every founder has approved as `decision`.
 fn gives_way(own: &History, theirs: &History, decision: &Decision) -> bool {
     let generation = Generation::first(own.epochs.network());
@@ -26,7 +31,7 @@ fn loss_of_keys(kept: &History, keys: u16) -> Decision {
 
 #[test]
 fn a_decision_brings_back_only_the_keys_that_it_says_it_does() {
-    let (kept, rekeyed) = (founded(), founded().with_new_keys(0..3));
+    let (kept, rekeyed) = (founded_in_4(), founded_in_4().with_new_keys(0..3));
     let decisions = [kept.decision(), loss_of_keys(&kept, 0), loss_of_keys(&kept, 2), loss_of_keys(&kept, 3)];
     assert_eq!(
         decisions.map(|its| gives_way(&rekeyed, &kept.recovered(&its), &its)),
@@ -36,25 +41,29 @@ fn a_decision_brings_back_only_the_keys_that_it_says_it_does() {
 
 #[test]
 fn a_decision_vouches_for_no_other_blocks_than_its_base() {
-    let decision = loss_of_keys(&founded(), 3);
-    assert!(!gives_way(&founded().with_new_keys(0..3), &founded().paid(9).recovered(&decision), &decision));
+    let decision = loss_of_keys(&founded_in_4(), 3);
+    assert!(!gives_way(
+        &founded_in_4().with_new_keys(0..3),
+        &founded_in_4().paid(9).recovered(&decision),
+        &decision
+    ));
 }
 
 #[test]
 fn a_later_decision_vouches_for_the_loss_that_it_follows() {
-    let first = founded().recovered(&loss_of_keys(&founded(), 3));
+    let first = founded_in_4().recovered(&loss_of_keys(&founded_in_4(), 3));
     let decision = first.decision();
-    assert!(gives_way(&founded().with_new_keys(0..3), &first.recovered(&decision), &decision));
+    assert!(gives_way(&founded_in_4().with_new_keys(0..3), &first.recovered(&decision), &decision));
 }
 
 /// The first loss has undone the keys, so the second does not list them. It says nothing against keys that came after the first.
 #[test]
 fn a_later_decision_vouches_for_the_loss_that_it_supersedes_only_to_those_who_have_missed_that() {
-    let first = founded().recovered(&loss_of_keys(&founded(), 3));
-    let decision = founded().loss_of(&first);
-    let checkers = [founded().with_new_keys(0..3), first.with_new_keys(0..3)];
+    let first = founded_in_4().recovered(&loss_of_keys(&founded_in_4(), 3));
+    let decision = founded_in_4().loss_of(&first);
+    let checkers = [founded_in_4().with_new_keys(0..3), first.with_new_keys(0..3)];
     assert_eq!(
-        checkers.map(|its| gives_way(&its, &founded().recovered(&decision), &decision)),
+        checkers.map(|its| gives_way(&its, &founded_in_4().recovered(&decision), &decision)),
         [true, false]
     );
 }
@@ -114,23 +123,101 @@ fn a_checkpoint_rules_out_the_rivals_of_the_sealed_blocks_that_hashes_tie_to_its
     assert_eq!([kept, rival].map(passes), [true, false]);
 }
 
-/// A known issue. A validator mends its history by its handoffs alone, and those do not hold the blocks in between.
+/// Blocks 2 to 6 after the `founded` one, and the chain of a loss on the last, which lists so many of them.
+fn sealed_under_a_loss(listed: usize) -> (Vec<History>, EpochChain) {
+    let blocks =
+        Vec::from_iter(std::iter::successors(Some(founded().paid(1)), |its| Some(its.paid(1))).take(5));
+    let mut decision = blocks[4].loss_of(&founded());
+    let shown = blocks.iter().rev().take(listed - 1).map(History::tip);
+    let parent_of = |hash: &Digest| shown.clone().find(|its| its.hash() == *hash).map(|its| its.parent);
+    decision.undone.sealed = Some(SealedBlocks::under(&decision.base, founded().tip(), parent_of));
+    decision.undone.version = Some(FormatVersion::V5);
+    assert_eq!(borsh::from_slice::<Decision>(&encode(&decision)).unwrap(), decision);
+    let epochs = blocks[4].recovered(&decision).epochs;
+    (blocks, epochs)
+}
+
+/// Mending, observers and archives check commits, and verifiers check headers.
+fn is_taken(epochs: &EpochChain, block: &History) -> bool {
+    let (header, certificate) = (block.tip(), block.certificate(Round(0)));
+    let is_taken = epochs.check_header(header, &certificate).is_ok();
+    assert_eq!(epochs.check_commit(EpochNumber(1), header, &certificate).is_ok(), is_taken);
+    assert_eq!(epochs.rules_out_seal(EpochNumber(1), &certificate.statement), !is_taken);
+    is_taken
+}
+
+#[test]
+fn handoffs_alone_rule_out_the_certified_rival_of_every_block_that_a_loss_lists() {
+    let (kept, epochs) = sealed_under_a_loss(5);
+    assert!(is_taken(&epochs, &founded()) && kept.iter().all(|its| is_taken(&epochs, its)));
+    for rival in [founded()].iter().chain(&kept[..4]).map(|parent| parent.paid(2)) {
+        assert!(!is_taken(&epochs, &rival), "the rival passes");
+        let (height, hash) = (rival.tip().height, rival.tip().hash());
+        assert_eq!(rival.epochs.last_kept_by(&epochs, height, Some(hash)), Some(Height(height.0 - 1)));
+    }
+}
+
+#[test]
+fn no_certificate_proves_a_sealed_block_that_a_loss_has_no_room_to_list() {
+    let (kept, epochs) = sealed_under_a_loss(2);
+    assert_eq!(
+        Vec::from_iter(kept.iter().map(|its| is_taken(&epochs, its))),
+        [false, false, false, true, true]
+    );
+    assert!(is_taken(&epochs, &founded()) && !is_taken(&epochs, &founded().paid(2)));
+    let loss = epochs.handoffs()[0].clone();
+    let headers = kept.iter().map(|its| its.tip().clone()).chain([loss.header]).collect();
+    Finality::new(headers, loss.certificate).check(&epochs).unwrap();
+}
+
+#[test]
+fn only_a_listed_block_needs_no_signatures() {
+    let (kept, epochs) = sealed_under_a_loss(2);
+    let passes = |block: &History| {
+        let certificate = Quorum { signatures: Vec::new(), ..block.certificate(Round(0)) };
+        assert!(epochs.check_commit(EpochNumber(1), block.tip(), &certificate).is_err());
+        Finality::new(vec![block.tip().clone()], certificate).check(&epochs).is_ok()
+    };
+    assert_eq!([&kept[3], &kept[2], &kept[2].paid(2)].map(passes), [true, false, false]);
+}
+
+#[test]
+fn a_loss_covers_no_half_sealed_one_that_lists_other_blocks() {
+    let (base, certified) = (founded().paid(1).paid(1), founded());
+    let loss_with = |parent: Option<Digest>| {
+        let mut decision = base.loss_of(&certified);
+        decision.undone.sealed = Some(SealedBlocks::under(&decision.base, certified.tip(), |_| parent));
+        decision.undone.version = Some(FormatVersion::V5);
+        decision.proposal().loss().unwrap()
+    };
+    let approved = loss_with(Some(base.tip().parent));
+    let earlier = [Some(base.tip().parent), Some(Digest::ZERO), None].map(loss_with);
+    assert_eq!(earlier.map(|its| approved.covers(&its)), [true, false, false]);
+}
+
+#[test]
+fn no_list_of_sealed_blocks_makes_a_checker_panic() {
+    let edges = [0, 1, 2, u64::from(u32::MAX), u64::MAX - 1, u64::MAX];
+    for (certified, unlisted, count) in
+        edges.iter().flat_map(|its| [0, 1, u32::MAX].map(|gap| (*its, gap, gap % 4)))
+    {
+        let bytes = encode(&(certified, Digest::ZERO, unlisted, vec![Digest([1; 32]); count as usize]));
+        assert!((0..bytes.len()).all(|cut| borsh::from_slice::<SealedBlocks>(&bytes[..cut]).is_err()));
+        let sealed: SealedBlocks = borsh::from_slice(&bytes).unwrap();
+        assert!(sealed.base() >= sealed.certified && sealed.blocks().count() <= count as usize + 1);
+        let is_certified = |its: &u64| sealed.at(Height(*its)) == StandingBlock::Only(Digest::ZERO);
+        assert!(edges.into_iter().filter(is_certified).eq([certified]));
+    }
+}
+
+/// A known issue. A validator mends its history by its handoffs alone, and an old loss does not list the blocks in between.
 #[test]
 #[should_panic(expected = "the rival passes")]
-fn known_bug_mending_takes_a_rival_two_blocks_below_a_recovery() {
+fn known_bug_mending_takes_a_rival_two_blocks_below_a_loss_from_before_version_5() {
     let (sealed, rival) = (founded().paid(1).paid(1), founded().paid(2));
     let epochs = sealed.recovered(&sealed.loss_of(&rival)).epochs;
     let checked = epochs.check_commit(EpochNumber(1), rival.tip(), &rival.certificate(Round(0)));
     assert!(checked.is_err(), "the rival passes");
-}
-
-/// A known issue. Without the blocks up to the checkpoint's handoff, such a forgery looks like a newer backup.
-#[test]
-#[should_panic(expected = "the forgery passes")]
-fn known_bug_a_checkpoint_does_not_discredit_a_forgery_that_ends_below_its_handoff() {
-    let checkpoint = founded().paid(1).with_new_keys(0..3).epochs.pinned();
-    let forged = founded().paid(2);
-    assert!(checkpoint.discredits(&forged.epochs, forged.tip().height, None), "the forgery passes");
 }
 
 #[test]
@@ -150,10 +237,39 @@ fn a_loss_covers_only_a_salvage_that_the_members_have_approved() {
     assert!(more.covers(&loss(1, false)) && !loss(1, false).covers(&more));
 }
 
-/// A known issue. Nothing on the chain that went on shows that the members dropped their decision.
+/// Member 3 has a new key. Its thief, liar 0 and the cut-off validator 1 seal a loss that the members had dropped.
 #[test]
-#[should_panic(expected = "the old keys undo later payments")]
-fn known_bug_an_unused_decision_vouches_for_the_keys_that_it_would_have_brought_back() {
+fn no_checker_goes_over_to_a_loss_that_a_retired_key_has_helped_to_seal() {
+    let (went_on, unused) = (founded().with_new_keys([3]).paid(1), loss_of_keys(&founded(), 4));
+    let forged = founded().recovered_with_keys(&unused, [3]).sealed_by([0, 1, 3]);
+    assert!(!gives_way(&went_on, &forged, &unused));
+    // A quorum of present keys shows that the members have used the decision after all.
+    assert!(gives_way(&went_on, &forged.changed(|_| ()).sealed_by([0, 1, 3]), &unused));
+    assert!(gives_way(&went_on, &founded().recovered_with_keys(&unused, [3]).sealed_by([0, 1, 2]), &unused));
+}
+
+/// The checker knows no key of the forged chain's second epoch, so it has seen none of them retired.
+#[test]
+fn thieves_gain_nothing_by_changing_to_keys_that_a_checker_has_never_seen() {
+    let unknown = |next: &mut EpochConfig| {
+        (0..3)
+            .for_each(|its| next.validators[usize::from(its)] = SecretKey::from_seed(&[its; 32]).public_key())
+    };
+    let (checker, decision) = (founded().changed(unknown), loss_of_keys(&founded(), 3));
+    let forged = founded().recovered_with_keys(&decision, 0..3).sealed_by(0..3).changed(|_| ());
+    assert!(!gives_way(&checker, &forged, &decision));
+}
+
+#[test]
+fn a_checker_follows_a_confirmed_loss_through_later_keys_and_recoveries() {
+    let checker = founded().with_new_keys([3]);
+    let first = founded().recovered_with_keys(&founded().loss_of(&checker), [3]).changed(|_| ());
+    let rekeyed = first.with_new_keys(0..3);
+    assert!(checker.epochs.gives_way_to(&rekeyed.recovered(&rekeyed.decision()).epochs, None));
+}
+
+#[test]
+fn an_unused_decision_vouches_for_none_of_the_keys_that_it_would_have_brought_back() {
     let (unused, went_on) =
         (loss_of_keys(&founded(), 3), founded().with_new_keys(0..3).paid(1).changed(|_| ()));
     assert!(!gives_way(&went_on, &founded().recovered(&unused), &unused), "the old keys undo later payments");

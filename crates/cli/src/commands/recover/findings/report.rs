@@ -38,6 +38,9 @@ impl Findings {
             format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
         };
         let mut text = self.describe(base) + &doubt.map(check).unwrap_or_default();
+        if decision.undone.sole_holders.is_empty() {
+            text += &super::forgery_text(&self.sole_holders());
+        }
         for order in self.lost_orders().iter().filter(|its| !decision.undone.salvage.orders.contains(its)) {
             text += &format!("\nnot kept    {}", order_text(order));
         }
@@ -47,6 +50,11 @@ impl Findings {
                 "\nnot kept    {}, which only replaced keys or undone blocks prove",
                 order_text(order)
             );
+        }
+        let mut stayers = self.leavers(base);
+        stayers.retain(|its| decision.accepts_loss && !decision.undone.salvage.leavers.contains(its));
+        for Leaver { member, .. } in stayers {
+            text += &format!("\nnot kept    member {member} has retired");
         }
         if let leavers @ 1.. = decision.undone.salvage.leavers.len() {
             let left = Committee::new(self.signers.committee().size().saturating_sub(leavers).max(1));

@@ -131,7 +131,7 @@ impl Findings {
             } else if !unlisted.is_empty() {
                 message += &format!(
                     "\nThese run with a key that epoch {} does not list, as when the backups are older than their keys: \
-                     {}. Start each with the validator key that it had at block {height}, and replace that again afterwards",
+                     {}. Start each with the validator key that it had at block {height}. `submit` says when to go back to the new one",
                     self.signers.epoch,
                     list(&unlisted)
                 );
@@ -156,7 +156,9 @@ impl Findings {
                 );
             }
             Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
-        } else if !self.outlast_salvage(self.readmitted_by(decision), decision) {
+        } else if !self.keeps_all(&decision.undone)
+            && !self.outlast_salvage(self.readmitted_by(decision), decision)
+        {
             let message = "too few validators would vote after the new keys and retirements that it keeps, since some have \
                            stopped or restarted, or need an upgrade: propose another decision";
             Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
@@ -171,7 +173,7 @@ impl Findings {
                 .with("cut_off", self.cut_off())
                 .with("height", height))
         } else {
-            Ok(())
+            self.require_leavers_spared(decision)
         }
     }
 
@@ -190,9 +192,18 @@ impl Findings {
         Err(Failure::not_now("not_enough_validators", message).with("other_key", rekeyed))
     }
 
-    fn bears_out(&self, Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision) -> bool {
+    pub(super) fn bears_out(
+        &self,
+        Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision,
+    ) -> bool {
         let known = self.undone(*base);
-        let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
+        // `require_sealed_listed` checks the list, since a sealed block may have got its certificate after the draft.
+        let sealed = known.sealed.as_ref().and_then(|its| undone.sealed.clone().or(Some(its.clone())));
+        // Once it is approved, more validators copy from the holders that it names.
+        let sole_holders =
+            if known.sole_holders.is_empty() { &undone.sole_holders } else { &known.sole_holders }.clone();
+        let next_account = known.next_account.max(undone.next_account);
+        let expected = Undone { next_account, sealed, sole_holders, ..known };
         validators[..] == self.signers.keys[..]
             && self.epochs.handoffs().generations_passed().eq(follows.iter().copied())
             && (!accepts_loss || *undone == expected)

@@ -9,6 +9,7 @@ use crate::commands::status::sample_status;
 fn view(validator: u16, certified: u64, round: u64, sealed: u64) -> View {
     let mut engine = EngineStatus { height: Height(certified), phase: Phase::Voting, ..sample_status() };
     let (round, sequence, height) = (Round(round), Sequence(sealed), Height(sealed));
+    engine.versions.runs = FormatVersion::NEWEST;
     engine.frontier = Frontier { round, sequence, height, ..engine.frontier };
     View { validator: ValidatorId(validator), node: Default::default(), engine }
 }
@@ -37,6 +38,8 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
         receipted: Vec::new(),
         orders: Vec::new(),
+        kept_seats: Vec::new(),
+        named: None,
     }
 }
 
@@ -272,6 +275,7 @@ fn one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_
 fn next_member_with(sealers: usize) -> u16 {
     let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
     let loss = Loss {
+        sealed: None,
         salvage: Salvage::default(),
         decision: Digest::ZERO,
         next_account: 0,
@@ -347,7 +351,8 @@ fn known_bug_one_liar_has_a_decision_build_on_a_block_that_nobody_can_fetch() {
 fn a_restart_after_the_draft_stops_a_decision_whose_salvage_would_leave_no_quorum() {
     let rekey = Salvage { validator_keys: vec![(ValidatorId(3), PublicKey([7; 32]))], ..Salvage::default() };
     let views = (0..4).map(|validator| view(validator, 9, 0, 9)).collect();
-    let findings = findings(4, FaultModel::Byzantine, views);
+    let mut findings = findings(4, FaultModel::Byzantine, views);
+    findings.signers.version = FormatVersion::V4;
     let is_enough = |salvage: &Salvage, has_restarted: bool| {
         let mut decision = findings.draft(true, 0);
         decision.undone.salvage = salvage.clone();
@@ -521,14 +526,24 @@ fn a_loss_leaves_enough_members_to_admit_another() {
     assert_eq!(kept, leavers[..2]);
 }
 
-/// A known issue. Three of five run under `raft`, and the leaver is one of them. The other two are no majority of four.
+/// Three of five run under `raft`, and the leaver is one of them. The other two are no majority of four.
 #[test]
-#[should_panic(expected = "the leaver has its seat again")]
-fn known_bug_a_loss_brings_back_a_leaver_that_its_quorum_needs() {
-    let findings = findings(5, FaultModel::Crash, Vec::new());
-    let leavers = vec![Leaver { member: ValidatorId(2), successor: None }];
-    let kept = findings.leavers_spared(leavers, [0, 1, 2].map(ValidatorId).into(), FaultModel::Crash);
-    assert!(!kept.is_empty(), "the leaver has its seat again");
+fn a_loss_brings_back_a_leaver_that_its_quorum_needs_only_by_the_drafters_wish() {
+    let member = ValidatorId(2);
+    let draft = |kept_seats: &[ValidatorId]| {
+        let mut views = Vec::from_iter((0..3).map(|its| view(its, 9, 0, 9)));
+        views.iter_mut().for_each(|view| view.engine.versions.runs = FormatVersion::NEWEST);
+        let mut findings = findings(5, FaultModel::Crash, views).keeping_seats(kept_seats);
+        findings.certified.epoch = findings.signers.epoch;
+        let motion =
+            MembershipMotion { number: 0, member, change: MembershipChange::Retire { successor: None } };
+        let order = MemberOrder::ChangeMembers(Approved { motion, approvals: Vec::new() }.into());
+        findings.orders.push(proof_of(&findings, ValidatorId(0), order));
+        let decision = findings.draft(true, 0);
+        let is_sound = findings.require_enough_validators(&decision).is_ok();
+        (decision.undone.salvage.leavers.len(), decision.undone.kept_seats, is_sound)
+    };
+    assert_eq!([draft(&[]), draft(&[member])], [(1, vec![], false), (0, vec![member], true)]);
 }
 
 /// All five validators answer, and none remembers the end of the epoch in which member 0 has given this order.
@@ -547,10 +562,15 @@ fn a_loss_keeps_a_retirement_that_was_waiting_for_its_epoch_to_end() {
     assert_eq!(salvage_before_the_handoff_of(order).leavers, [Leaver { member, successor }]);
 }
 
-/// A known issue. Only handoffs prove members' keys to the drafter.
 #[test]
-#[should_panic(expected = "the new key is undone")]
-fn known_bug_a_loss_undoes_an_operator_key_that_was_waiting_for_its_epoch_to_end() {
+fn a_loss_keeps_a_validator_key_that_was_waiting_for_its_epoch_to_end() {
+    let (member, key) = (ValidatorId(0), SecretKey::from_seed(&[9; 32]));
+    let order = MemberOrder::rekey_validator(&Digest::ZERO, member, &key);
+    assert_eq!(salvage_before_the_handoff_of(order).validator_keys, [(member, key.public_key())]);
+}
+
+#[test]
+fn a_loss_keeps_an_operator_key_that_was_waiting_for_its_epoch_to_end() {
     let (member, key) = (ValidatorId(3), SecretKey::from_seed(&[9; 32]).public_key());
     let motion = OperatorChange { number: 0, member, key };
     let order = MemberOrder::ChangeOperator(Approved { motion, approvals: Vec::new() }.into());
@@ -561,10 +581,10 @@ fn known_bug_a_loss_undoes_an_operator_key_that_was_waiting_for_its_epoch_to_end
 fn a_loss_lists_an_activation_that_is_pending_at_its_base() {
     let is_listed = |needed, accepts_loss| {
         let mut views = vec![view(0, 9, 0, 9)];
-        let (active, runs) = (FormatVersion::V3, FormatVersion::V4);
+        let (active, runs) = (FormatVersion::NEWEST, FormatVersion::NEWEST.next());
         views[0].engine.versions = Versions { active, runs, ready: Vec::new(), needed };
         let findings = findings(4, FaultModel::Byzantine, views);
-        findings.text(&findings.draft(accepts_loss, 0)).contains("version 4 is pending")
+        findings.text(&findings.draft(accepts_loss, 0)).contains(&format!("version {runs} is pending"))
     };
     assert_eq!(
         [is_listed(Some(4), true), is_listed(None, true), is_listed(Some(4), false)],
@@ -628,4 +648,37 @@ fn a_draft_without_loss_is_refused_on_a_half_sealed_loss() {
         findings.views[usize::from(its)] = sealer;
     }
     assert!(findings.require_sound(&findings.draft(false, 0)).is_err(), "the draft passes");
+}
+
+/// Every disk ends with block 9 or before, and a lost epoch had so many new `keys`. So many validators hold that block.
+fn older_than_the_keys(keys: u8, holders: u16) -> Findings {
+    let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 8, 0, 8)).collect());
+    findings.certified.epoch = EpochNumber(1);
+    findings.lost = vec![chains::tests::answer(20, 0, keys).chain];
+    for validator in 0..holders {
+        let mut holder = view(validator, 9, 0, 9);
+        holder.engine.frontier.block = findings.certified.hash();
+        findings.views[usize::from(validator)] = holder;
+    }
+    findings
+}
+
+#[test]
+fn a_backup_that_only_replaced_keys_certify_needs_more_holders_than_can_lie() {
+    let passes = |keys, holders| older_than_the_keys(keys, holders).require_witnesses().is_ok();
+    assert!(!passes(2, 1), "the forgery passes");
+    assert!(passes(2, 2) && passes(1, 1));
+}
+
+#[test]
+fn a_decision_on_such_a_backup_names_its_holders_to_every_approver() {
+    use crate::user::motion_file::Business;
+
+    let findings = older_than_the_keys(2, 1);
+    let named = findings.draft(true, 0);
+    assert!(named.describe().contains("rest on the word of: 0"));
+    let mut silent = named.clone();
+    silent.undone.sole_holders.clear();
+    assert_ne!(encode(&silent), encode(&named));
+    assert_eq!([named, silent].map(|its| findings.bears_out(&its)), [true, false]);
 }

@@ -121,6 +121,7 @@ impl Banks {
         dir: &str,
     ) -> Adapter {
         let adapter = self.launch(command, folder, member, dir);
+        adapter.accept_any_loss();
         await_status(&adapter, 200);
         adapter
     }
