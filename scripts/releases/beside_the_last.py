@@ -72,7 +72,9 @@ def by_file(net, account):
 
     def pay(number):
         results = net.tmp / f"results-{account}-{number}.csv"
-        paid = net.ask("submit", file, "--name", f"file-{number}", "--results", results, "--timeout", PATIENCE)
+        paid = net.ask(
+            "submit", file, "--name", f"file-{number}", "--results", results, "--timeout", PATIENCE
+        )
         need(paid["exit"] == 0 and paid["settled"] == FILE_LINES, paid)
 
     return Payer(account, pay, FILE_LINES)
