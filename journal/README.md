@@ -40,6 +40,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An archive that nobody has reached since a loss](decisions/an-archive-that-nobody-has-reached.md)
 - [An intake on three threads](decisions/an-intake-on-three-threads.md)
 - [An open hold keeps its labels](decisions/an-open-hold-keeps-its-labels.md)
+- [Attestations name their era](decisions/attestations-name-their-era.md)
 - [Catching a censor without letting a liar depose an honest leader](decisions/catching-censors.md). *Superseded in part by [One deadline for a leader](decisions/one-deadline.md).*
 - [Changes without a restart](decisions/changes-without-a-restart.md)
 - [Claiming a name before paying under it](decisions/claiming-a-name.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
@@ -128,6 +129,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Rewriting the manual](decisions/rewriting-the-manual.md)
 - [Rival forks](decisions/rival-forks.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
+- [Running beside one release](decisions/running-beside-one-release.md)
 - [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
 - [Shortening the manual](decisions/shortening-the-manual.md)
 - [Signatures without AVX-512](decisions/signatures-without-avx-512.md)
@@ -158,6 +160,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What a message's digest shows](decisions/what-a-digest-shows.md)
 - [What a name cannot do](decisions/what-a-name-cannot-do.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
+- [What a quorum of old keys can do](decisions/what-a-quorum-of-old-keys-can-do.md)
 - [What an ISO 20022 message asks for](decisions/what-an-iso-message-asks-for.md)
 - [What identifies an ISO 20022 payment](decisions/what-identifies-an-iso-payment.md)
 - [What version 4 has changed](decisions/what-version-4-must-change.md)
