@@ -44,7 +44,8 @@ pub async fn run(
         let is_recovered = is_carried_out && findings.is_ready_for_payments();
         let needs_restarts = is_carried_out && !is_recovered && findings.needs_restarts(decision);
         if is_recovered || needs_restarts {
-            let patience_ends = deadline.min(*done_at.get_or_insert(Instant::now()) + STRAGGLERS_WAIT_MAX);
+            let since = *done_at.get_or_insert(Instant::now());
+            let patience_ends = deadline.min(since + STRAGGLERS_WAIT_MAX);
             let mut awaited = findings.unready_for_restart(decision);
             awaited.extend(if is_recovered {
                 findings.stragglers(decision)
@@ -52,7 +53,12 @@ pub async fn run(
                 findings.missing_outcome(decision)
             });
             if awaited.iter().all(|its| asking.without.contains(its)) || Instant::now() > patience_ends {
-                return if is_recovered { Ok(findings) } else { Err(restarts_needed(&findings)) };
+                if !is_recovered {
+                    return Err(restarts_needed(&findings));
+                }
+                // Until then, a running client may still believe old machines.
+                tokio::time::sleep_until(since + switchyard_client::RECOVERY_NOTICE).await;
+                return Ok(findings);
             }
         } else if findings.epoch() > decision.epoch {
             findings.require_no_new_keys(decision)?;
