@@ -39,7 +39,7 @@ async def drive(args: argparse.Namespace) -> None:
                 target=work, args=(kind, args.folder, name, args.seed, float(rate)), daemon=True
             )
         )
-    watching = asyncio.gather(cluster.watch(), cluster.accept_undone_gaps())
+    chores = [asyncio.create_task(chore) for chore in (cluster.watch(), cluster.accept_undone_gaps())]
     cluster.start(*range(cluster.n))
     assert await cluster.ready(), "the network did not start"
     cluster.start("observer-0", "observer-1", "adapter-0", "adapter-1")
@@ -60,5 +60,6 @@ async def drive(args: argparse.Namespace) -> None:
     await asyncio.to_thread(workers[0].join)
     if not is_well or any(worker.exitcode for worker in workers):
         cluster.log.add("harness-error", error="the run did not reach its end")
-    watching.cancel()
+    for chore in chores:
+        chore.cancel()
     cluster.stop(*cluster.processes)

@@ -44,7 +44,7 @@ class Losses(History):
                 )
         if is_of_5:
             left = set(range(len(old.validators))) - set(old.members) - {x.member for x in new.leavers}
-            seated = left & set(new.members) & lost.successors.keys() - loss["kept_seats"]
+            seated = left & set(new.members) & lost.successors.keys()
             self.keeps("operations/recovering O14", not seated, f"loss {k} brings back the leavers {seated}")
             self.judge_issuers(k, height, settled)
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import formats as F
-from judge.history import History, Unseen, parse
+from judge.history import History, parse
 from kinds import Scope
 from model.chain import Chain
 
@@ -169,13 +169,8 @@ class PaymentClaims(History):
             if (x["amount"], x["returns"]) == (amount, returns) and x["outcome"] != "paused"
         ]
         paid = [x for x in lines if x["outcome"] == "settled"]
-        if (
-            status == "ACSC"
-            and not paid
-            and c is not self.chains[-1]
-            and self.call["t"] > self.losses[self.k]["began"] - 1
-        ):
-            raise Unseen
+        if status == "ACSC" and not paid:
+            self.may_be_unseen(c)
         if (
             len(paid) != 1
             if status == "ACSC"
