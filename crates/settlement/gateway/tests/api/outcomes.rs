@@ -152,10 +152,9 @@ async fn with_copied_id() -> (Validator, Submission) {
     (validator, own)
 }
 
-/// A known issue. The others may have settled that payment, so the answer should be `behind`.
+/// The others may have settled that payment.
 #[tokio::test]
-#[should_panic(expected = "ask by account 2")]
-async fn known_bug_a_cut_off_validator_disowns_a_payers_id_that_an_accept_has_copied() {
+async fn a_cut_off_validator_does_not_disown_a_payers_id_that_an_accept_has_copied() {
     let (mut validator, own) = with_copied_id().await;
     let mut api = validator.api();
     let request = ReceiptRequest {
@@ -174,13 +173,23 @@ async fn known_bug_a_cut_off_validator_disowns_a_payers_id_that_an_accept_has_co
     assert_eq!(cause(answer), Cause::Behind, "{said}");
 }
 
-/// A known issue. That payment can still settle. A client then asks for its receipt, and gets `malformed`.
+/// A payer that asks by the id of a settled accept shows the validator just the same, and must not hear `pending`.
 #[tokio::test]
-#[should_panic(expected = "it is not called pending")]
-async fn known_bug_a_payment_whose_id_an_accept_has_copied_is_not_called_pending() {
+async fn a_payer_hears_that_its_submission_can_still_settle_although_an_accept_has_copied_its_id() {
     let (mut validator, own) = with_copied_id().await;
+    let request = ReceiptRequest {
+        scope: Some(receipt_request::Scope::Account(1)),
+        lookup: Some(receipt_request::Lookup::Id(own.content.id.0.to_vec().into())),
+        ..ReceiptRequest::default()
+    };
+    let refusal = validator.run(validator.api().get_receipt(request)).await.unwrap_err();
+    assert!(
+        refusal.message().contains("ask by account 2") && refusal.message().ends_with(ID_STILL_OPEN),
+        "{refusal:?}"
+    );
+    validator.submit(&own).await.unwrap();
     let reply = validator.run(validator.api().get_outcomes(about(&[&own]))).await.unwrap().into_inner();
-    assert!(reply.findings[0].pending, "it is not called pending");
+    assert_eq!(reply.findings[0].height, 3);
 }
 
 #[tokio::test]
