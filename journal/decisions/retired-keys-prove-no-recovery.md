@@ -27,6 +27,7 @@ The file `orders` proves keys that wait for their epoch, and the commands that c
 - The model counts seats where the rule must count keys. With seats, thieves of a quorum of old keys change to keys of their own, and pass.
 - "At or after the newest recovery" would strand a checker that could follow the chain step by step. The count starts at the first recovery that supersedes the checker's own.
 - The members' commands and a restarting validator must act before the handoff exists, so approvals still convince those.
+- A seat that `--keep-seat` gives back may be in every quorum, so no handoff would ever be free of retired keys. An old script showed the result: two undone newcomers never halted. That leaver's key now counts for a checker that is shown the approved decision.
 - Leavers that are down must retire first, since the quorums in between may need those that run.
 
 **Cost.** A loss that keeps keys takes a restart of those validators, up to 3 s more, and one more handoff in every later receipt.

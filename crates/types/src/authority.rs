@@ -25,7 +25,7 @@ impl fmt::Display for Role {
 impl EpochChain {
     /// Whether the present keys have gone over to `theirs`, which holds a recovery that this chain has missed. A handoff must
     /// show that: the seals of a decision may be those of one process that was cut off, of liars and of thieves.
-    pub(crate) fn is_confirmed_by(&self, theirs: &Self) -> bool {
+    pub(crate) fn is_confirmed_by(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> bool {
         // The present keys have then sealed the first handoff that this chain lacks, and it would follow that anyway.
         if theirs.has_every_era_of(self) {
             return true;
@@ -37,17 +37,38 @@ impl EpochChain {
         };
         let first = self.missed_recoveries(theirs).find(supersedes_own);
         let Some(first) = first.or_else(|| self.missed_recoveries(theirs).next_back()) else { return false };
+        let reinstated = decision.map_or(&[][..], |its| self.leavers_reinstated_by(its, theirs));
+        let is_retired = |member: ValidatorId, key: &PublicKey| {
+            let last = self.current().keys.get(member.index());
+            let counts =
+                last == Some(key) && (self.current().committee().has(member) || reinstated.contains(&member));
+            !counts && self.has_listed_as(Role::Validator, member, key)
+        };
         let confirms = |Handoff { header, certificate }: &Handoff| {
             let signers = theirs.signers(header.epoch).expect("it was checked");
             let sealers = certificate.signatures.iter().map(|(sealer, _)| *sealer);
-            let unretired = sealers.filter(|its| !self.has_retired_key(*its, &signers.keys[its.index()]));
+            let unretired = sealers.filter(|its| !is_retired(*its, &signers.keys[its.index()]));
             unretired.count() >= signers.quorum() && self.has_honest_sealer(theirs, header.epoch, certificate)
         };
         theirs.handoffs().after(first.header.epoch).iter().any(confirms)
     }
 
-    fn has_retired_key(&self, member: ValidatorId, key: &PublicKey) -> bool {
-        self.current().key_of(member) != Ok(key) && self.has_listed(member, key)
+    /// The leavers to whom the present members have given their seats back, by the decision for a recovery of `theirs`. They
+    /// are members of that chain, and count among those of whom few may lie.
+    fn leavers_reinstated_by<'a>(
+        &self,
+        approved: &'a Approved<Decision>,
+        theirs: &Self,
+    ) -> &'a [ValidatorId] {
+        let Approved { motion, approvals } = approved;
+        let is_believed = |seats: &&Vec<_>| {
+            !seats.is_empty()
+                && self
+                    .missed_recoveries(theirs)
+                    .any(|recovery| self.is_given_up_by(motion, theirs, recovery))
+                && self.has_honest_approver(motion, approvals)
+        };
+        motion.undone.signed_seats().filter(is_believed).map_or(&[], |seats| seats)
     }
 
     /// Whether more members than can lie have consented to a `recovery` of `theirs`, with keys that are still theirs here: by

@@ -96,12 +96,12 @@ impl EpochChain {
             && !self.handoffs().recoveries().all(|own| theirs.holds(own))
     }
 
-    /// `decision` is the one that a holder of `theirs` shows for its newest recovery. It counts only before version 5, when a
-    /// loss could go back to replaced keys for good.
+    /// `decision` is the one that a holder of `theirs` shows for its newest recovery. From version 5 on it only says which
+    /// leavers are members again. Before that a loss could go back to replaced keys for good, so its approvals are enough.
     pub fn precedence(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
         match self.current().version < FormatVersion::V5 {
             true => self.precedence_by_consent(theirs, decision),
-            false => self.precedence_if(theirs, |_| self.is_confirmed_by(theirs)),
+            false => self.precedence_if(theirs, |_| self.is_confirmed_by(theirs, decision)),
         }
     }
 
@@ -109,7 +109,7 @@ impl EpochChain {
     /// `theirs`, and the members' commands.
     pub fn precedence_by_consent(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
         self.precedence_if(theirs, |recovery| {
-            self.is_confirmed_by(theirs) || self.has_consented_to(theirs, recovery, decision)
+            self.is_confirmed_by(theirs, decision) || self.has_consented_to(theirs, recovery, decision)
         })
     }
 

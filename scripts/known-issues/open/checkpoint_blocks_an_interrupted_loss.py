@@ -57,6 +57,7 @@ with Net(4, "--accounts", 100, port=7400) as net:
     decide("first.json", hung=[0, 2])
     back_up(net)
     need(decide("second.json")["exit"] == 0, "no first loss")
+    net.resume()
     if not CONTROL:
         shutil.copy(checkpoint, net.dir / "checkpoint.json")  # the validators of a test network read this one
     net.settle()
@@ -65,5 +66,6 @@ with Net(4, "--accounts", 100, port=7400) as net:
     decide("third.json", hung=[1, 3])
     done = decide("fourth.json")
     expect(done["exit"] == 0, f"all four validators run, and the decision ends in {done.get('error')}")
+    net.resume()
     net.settle()
     print("it recovers")

@@ -248,6 +248,21 @@ fn no_checker_goes_over_to_a_loss_that_a_retired_key_has_helped_to_seal() {
     assert!(gives_way(&went_on, &founded().recovered_with_keys(&unused, [3]).sealed_by([0, 1, 2]), &unused));
 }
 
+/// The quorum of the chain that stands needs member 3, which the checker has seen retire.
+#[test]
+fn a_leavers_seal_counts_only_if_the_members_have_given_its_seat_back() {
+    let checker = founded().changed(|next| next.retire(ValidatorId(3)));
+    let is_believed = |kept_seats| {
+        let mut decision = founded().loss_of(&checker);
+        decision.undone.member_sets = vec![members(0..3).into_iter().collect()];
+        (decision.undone.version, decision.undone.kept_seats) = (Some(FormatVersion::V5), kept_seats);
+        let theirs = founded().recovered(&decision).sealed_by([0, 1, 3]);
+        assert!(!checker.epochs.gives_way_to(&theirs.epochs, None));
+        gives_way(&checker, &theirs, &decision)
+    };
+    assert_eq!([members([]), members([2]), members([3])].map(is_believed), [false, false, true]);
+}
+
 /// The checker knows no key of the forged chain's second epoch, so it has seen none of them retired.
 #[test]
 fn thieves_gain_nothing_by_changing_to_keys_that_a_checker_has_never_seen() {

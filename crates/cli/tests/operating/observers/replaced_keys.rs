@@ -64,9 +64,9 @@ fn one_sources_poor_copy_of_a_decision_does_not_keep_an_observer_from_halting() 
 }
 
 /// A known issue. Only replaced keys seal and approve the loss, as their thieves could. Validator 3 was away. The
-/// reader has never known the later keys, and asks the validators.
+/// reader asks the validators too, and may notice or not.
 #[test]
-#[should_panic(expected = "[false, false, true] have noticed")]
+#[should_panic(expected = "the reader, [false, false, ")]
 fn known_bug_nobody_notices_a_loss_whose_drafter_knew_nothing_of_the_later_keys() {
     let (mut doomed, restored) = (Doomed::start(), &ALL[..3]);
     let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
