@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use switchyard_client::Proofs;
 use switchyard_types::*;
 use tokio::time::sleep;
 
@@ -113,12 +112,6 @@ impl Adapter {
             return self.reach(tenure.generation, closed.height).await;
         }
         let account = first.actor();
-        if client.epochs().current().config.version >= FormatVersion::V5 {
-            let (height, latest) = client.latest_account(account, Proofs::Checked).await?;
-            if latest.key != stray.key {
-                return self.reach(tenure.generation, height).await;
-            }
-        }
         self.accounts.forget_key(account);
         let (key, _) = self.key_for(&Caller::of_all_accounts(), account).await?;
         let Some(terms) = tenure.terms(key) else { return self.is_fenced(tenure, key, account).await };
