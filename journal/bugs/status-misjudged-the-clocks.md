@@ -26,5 +26,6 @@ So "no transfer from here can settle" is too strong for a slow clock, although t
 
 In release 0.9.0, `status` and the commands that pay use one function, `Clocks::obstacle`. It goes by the time that an id would have, so a slow machine that knows a recent block passes, and its commands now pay as its libraries did.
 A wait for the clocks is a stall only if a transfer from this machine would wait. A validator that has kept the time cannot know that its restarted peers doubt it, so the payer then asks them.
+A payer whose time the validators doubt still sends, and `status` says that its transfer waits. Refusing it at once was tried, and broke two tests of the adapter that need a payment which waits.
 
 Having a block made for a slow machine would let it pay on an idle network too. We rejected that: if the validators' clocks are the wrong ones, the question would move block time for good, and end holds early.

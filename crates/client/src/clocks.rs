@@ -22,6 +22,8 @@ pub struct Clocks {
 pub enum ClockObstacle {
     /// The payment would wait until more of the validators' clocks agree.
     Waits,
+    /// Its time is the one that the validators doubt, which is so far from their median. It is sent, and waits for them.
+    Doubted(Duration),
     /// It would be refused, since its time is so far from theirs.
     Gap(Duration),
 }
@@ -35,7 +37,12 @@ impl Clocks {
         } else if self.awaits_clocks && (self.doubts_time || agrees(self.wall_time)) {
             Some(ClockObstacle::Waits)
         } else {
-            Some(ClockObstacle::Gap((time - self.wall_time).max(self.wall_time - time)))
+            let gap = (time - self.wall_time).max(self.wall_time - time);
+            Some(if agrees(self.network_time) {
+                ClockObstacle::Doubted(gap)
+            } else {
+                ClockObstacle::Gap(gap)
+            })
         }
     }
 
@@ -61,7 +68,7 @@ mod tests {
         let gap = |seconds| Some(Gap(Duration::from_secs(seconds)));
         assert_eq!(obstacles(false, false), [None, None, gap(60)]);
         assert_eq!(obstacles(true, false), [None, Some(Waits), gap(60)]);
-        assert_eq!(obstacles(false, true), [gap(110), None, gap(60)]);
+        assert_eq!(obstacles(false, true), [Some(Doubted(Duration::from_secs(110))), None, gap(60)]);
         assert_eq!(obstacles(true, true), [Some(Waits); 3]);
     }
 }

@@ -262,7 +262,7 @@ impl Client {
             Some(ClockObstacle::Waits) => waits(),
             // Validators that have restarted may doubt the time that this one has kept.
             None if clocks.awaits_clocks && self.is_stalled_before(Height(u64::MAX)).await => waits(),
-            None => Ok(()),
+            None | Some(ClockObstacle::Doubted(_)) => Ok(()),
         }
     }
 

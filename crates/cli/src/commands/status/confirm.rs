@@ -40,10 +40,13 @@ fn clocks(view: &EngineStatus) -> Clocks {
 }
 
 fn explain(obstacle: ClockObstacle) -> (State, String) {
-    let ClockObstacle::Gap(gap) = obstacle else { return (State::Stalled, CLOCKS_ADVICE.into()) };
+    let (gap, effect) = match obstacle {
+        ClockObstacle::Waits => return (State::Stalled, CLOCKS_ADVICE.into()),
+        ClockObstacle::Doubted(gap) => (gap, "a transfer from here waits"),
+        ClockObstacle::Gap(gap) => (gap, "no transfer from here can settle"),
+    };
     let cause = format!(
-        "the validators' clocks and this machine's differ by {} s, so no transfer from here can settle: \
-         set whichever are wrong",
+        "the validators' clocks and this machine's differ by {} s, so {effect}: set whichever are wrong",
         gap.as_secs()
     );
     (State::ClocksDiffer, cause)
