@@ -155,6 +155,11 @@ impl Adapter {
 
     /// The caller's entries with `tag`: those of the payment, of the end of its hold, and of its returns.
     pub async fn tagged(&self, caller: &Caller, tag: Tag) -> Result<Vec<Entry>> {
+        let has_five_days = self.coverage.borrow().has_all(Duration::ZERO);
+        if !has_five_days {
+            self.in_time(self.read_fresh(Index::span)).await?;
+            self.in_time(self.require_five_days()).await?;
+        }
         let read = |index: &Index| index.tagged(caller, tag);
         self.entries(caller, &self.in_time(self.read_fresh(read)).await?).await
     }

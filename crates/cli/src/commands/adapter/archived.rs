@@ -9,11 +9,14 @@ use switchyard_types::{Block, EpochChain, EpochNumber, Generation, Genesis, Heig
 /// So many lines take some tens of megabytes.
 const LINES_AMPLE: usize = 300_000;
 
+/// It changes with each handoff and each recovery.
+type Chain = (EpochNumber, Option<Generation>);
+
 pub struct Archived {
     store: Store,
     genesis: Genesis,
     /// With the chain under which it was opened.
-    opened: Mutex<Option<((EpochNumber, Option<Generation>), Archive)>>,
+    opened: Mutex<Option<(Chain, Archive)>>,
 }
 
 enum Stop {

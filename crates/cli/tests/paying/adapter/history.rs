@@ -58,6 +58,7 @@ fn an_adapter_pays_only_if_it_has_all_keys_or_its_gap_is_accepted() {
         let blind = start(&calendar, dir);
         blind.pay("new", &order).fails(503, "history_missing");
         blind.get("/v1/payments/new").fails(503, "history_missing");
+        blind.get("/v1/tags/new").fails(503, "history_missing");
     }
     assert_eq!(kept.pay("old", &order).json(200)["repeat"], true);
     assert_eq!(kept.follow(&mut "0".into()).len(), 2);
