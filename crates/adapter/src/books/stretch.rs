@@ -68,6 +68,10 @@ impl Adapter {
 
     async fn stretch(&self, client: &Client, after: Height, last: Height) -> Result<Stretch, Error> {
         let member = Holder::Member(self.options.member);
+        // The genesis is never pruned, and a feed would wait its whole timeout for a silent validator that may have block 1.
+        if after == Height(0) {
+            client.block(after.next()).await?;
+        }
         let ((before, _), bookmark) = (client.header(after).await?, client.bookmark(after).await?);
         let (mut feed, mut blocks) =
             (client.feed(member, after.next(), Some(last), Some(bookmark)).await?, Vec::new());

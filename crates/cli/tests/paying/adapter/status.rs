@@ -21,13 +21,20 @@ fn stall() -> (Calendar, Adapter) {
     (calendar, adapter)
 }
 
+/// A payer sends nothing once validators have told it that their clocks are days from its own.
+#[track_caller]
+fn assert_has_stalled(ran: &crate::fixture::Ran) {
+    let is_unsent = ran.json["error"] == "unavailable" && ran.json.to_string().contains("clock");
+    assert!(ran.json["error"] == "unknown" || is_unsent, "{ran:?}");
+}
+
 #[test]
 fn an_adapter_is_not_ready_while_anybodys_payment_waits_on_a_stalled_network() {
     let (mut calendar, adapter) = stall();
     let status = || adapter.get("/v1/status");
     eventually(|| {
         let stalled = calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3");
-        assert_eq!(stalled.json["error"], "unknown");
+        assert_has_stalled(&stalled);
         status().body.contains("commits nothing").then_some(())
     });
     calendar.net.processes.kill_all();
@@ -46,7 +53,7 @@ fn an_adapter_is_not_ready_on_a_network_that_proves_its_latest_block_but_commits
     };
     let has_been_ready = (0..600).take_while(|_| began.elapsed().as_secs() < 60).any(is_ready);
     let stalled = calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3");
-    assert_eq!(stalled.json["error"], "unknown");
+    assert_has_stalled(&stalled);
     assert!(!has_been_ready, "the adapter calls itself ready");
 }
 
