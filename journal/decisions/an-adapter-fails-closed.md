@@ -48,6 +48,11 @@ The first history needs a refusal. The second needs a payment, since the guide h
 
 The avoidable part was to pay without asking. The operator now decides, and can first restore any copy that survives.
 
+## What failed
+
+With one validator stopped, a new index took its whole timeout to name its gap in two runs of five. A stretch that began at the genesis passed the look for its first header, and its feed then waited for the silent validator.
+Such a stretch now asks for block 1 first.
+
 ## What it costs
 
 Each adapter needs one command after each loss, and a first adapter needs one on a pruned network without an archive. An upgrade in place from 0.7.0 pays nothing until it has read the old keys, so the test that it paid meanwhile is gone. A standby avoids that break.
