@@ -81,6 +81,8 @@ pub struct Model {
     names: HashMap<(Scope, String), Job>,
     /// Each name that a payer has used: on which day, by whom, at which member, and whether it moved nothing.
     spent: Vec<(u64, Scope, ValidatorId, bool)>,
+    /// Each spare name that has been used, with its day.
+    spares: Vec<(u64, AccountId)>,
     rejoins: HashMap<ValidatorId, u128>,
     new_keys: HashMap<ValidatorId, PublicKey>,
     rests_until: HashMap<(ValidatorId, &'static str), u64>,
@@ -173,6 +175,7 @@ impl Model {
             new_keys,
             rests_until,
             unapproved,
+            spares: Vec::new(),
             turns: Vec::new(),
             refused_tries: Vec::new(),
             issues: Vec::new(),
@@ -275,6 +278,7 @@ impl Model {
         (header.entries, header.transfers, header.next_epoch) = (0, 0, None);
         header.protocol = Some(self.epoch.protocol.clone());
         self.ids.forget(header.time.0);
+        self.bank.version = self.epoch.version;
         self.bank.open_block(header.height, header.time.0);
     }
 
@@ -379,10 +383,11 @@ impl Model {
             _ if fence.is_some_and(|signed| signed.is_lt()) => Err(Fate::Fenced),
             _ if fence.is_some_and(|signed| signed.is_gt()) => Err(Fate::Unauthorised),
             _ if self.predates_its_key(submission) => Err(Fate::Fenced),
-            Some(fate) => Err(fate),
+            Some(fate) if self.epoch.version < FormatVersion::V5 => Err(fate),
             _ if content.lines().any(|line| self.was_issued_by_another(content, line)) => {
                 Err(Fate::Overtaken)
             }
+            Some(fate) => Err(fate),
             _ if self.refused_tries(content).any(|later| later > born) => Err(Fate::Late),
             _ if terms.after.is_some_and(|after| self.find(after.scope, after.id).is_none()) => {
                 Err(Fate::OutOfOrder)
@@ -570,7 +575,7 @@ impl Model {
         self.header.entries += 1;
         self.header.transfers += content.weight() as u32;
         match &content.action {
-            Action::Transfers(_) | Action::Lines(_) => self.bank.execute(content),
+            Action::Transfers(_) | Action::Lines(_) => self.run_lines(content),
             Action::Account { account, order } => {
                 vec![self.bank.obey(*account, *order).unwrap_or_else(|cause| cause)]
             }
@@ -582,6 +587,31 @@ impl Model {
                 vec![Outcome::Settled]
             }
         }
+    }
+
+    fn run_lines(&mut self, content: &Content) -> Vec<Outcome> {
+        let (mut known, day) = (Vec::from_iter(self.bank.records.keys().copied()), self.header.time.0 / DAY);
+        let is_charged = content.name.is_none() && self.epoch.version >= FormatVersion::V5;
+        let has_no_name = |party: &AccountId| {
+            !self.has_names(Scope::Account(*party), self.bank.accounts[party.0 as usize].member)
+                && self.spares.iter().filter(|its| **its == (day, *party)).count()
+                    >= self.capacity.names.spare.into()
+        };
+        self.bank.nameless =
+            content.lines().map(LineRef::actor).filter(|its| is_charged && has_no_name(its)).collect();
+        let outcomes = self.bank.execute(content);
+        for (line, _) in content.lines().zip(&outcomes).filter(|(_, its)| is_charged && its.is_success()) {
+            let (Operation::Join(deal) | Operation::Cancel(deal)) = &line.detail.operation else { continue };
+            let (party, Account { member, frozen, .. }) =
+                (Scope::Account(line.actor()), *self.bank.account(line.actor()));
+            match () {
+                _ if known.contains(&deal.id()) => {}
+                _ if self.has_names(party, member) => self.spent.push((day, party, member, frozen)),
+                _ => self.spares.push((day, line.actor())),
+            }
+            known.push(deal.id());
+        }
+        outcomes
     }
 
     fn is_resting(&self, member: ValidatorId, from: &'static str) -> bool {
