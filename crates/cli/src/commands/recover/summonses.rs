@@ -3,7 +3,6 @@
 //! A proof can have megabytes. It goes in the background, so that no slow validator holds up the decision at the others.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use switchyard_api::Cause;
 use switchyard_client::{Client, Error};
@@ -12,7 +11,8 @@ use tokio::task::JoinHandle;
 
 pub struct Summonses {
     client: Client,
-    approvals: Arc<(Approved<Decision>, Vec<(ValidatorId, Signature)>)>,
+    approved: Approved<Decision>,
+    later: Vec<(ValidatorId, Signature)>,
     /// The chain with the newest operator keys, if it is lost.
     lost: Option<Handoffs>,
     sending: HashMap<ValidatorId, JoinHandle<()>>,
@@ -27,7 +27,8 @@ impl Summonses {
     ) -> Self {
         Self {
             client: client.clone(),
-            approvals: Arc::new((approved.clone(), later.to_vec())),
+            approved: approved.clone(),
+            later: later.to_vec(),
             lost: lost.map(|its| its.handoffs().clone()),
             sending: HashMap::new(),
         }
@@ -47,10 +48,10 @@ impl Summonses {
             }
             let chains =
                 [self.lost.clone().filter(|_| lacks_keys), lacks_blocks.then(|| kept.handoffs().clone())];
-            let (client, approvals) = (self.client.clone(), self.approvals.clone());
+            let (client, approved, later) = (self.client.clone(), self.approved.clone(), self.later.clone());
             let send = async move {
                 for handoffs in chains.iter().flatten() {
-                    client.recover_with(validator, &approvals.0, &approvals.1, handoffs).await.ok();
+                    client.recover_with(validator, &approved, &later, handoffs).await.ok();
                 }
             };
             self.sending.insert(validator, tokio::spawn(send));
