@@ -36,7 +36,7 @@ def _read_attestation(reader: Reader) -> _Attestation:
 
 
 def _sealed_heights(genesis: Genesis, epoch: Epoch, nonce: bytes, proof: bytes) -> list[int]:
-    """Checks that enough validators attest the epoch's generation and era, and returns the voters' heights."""
+    """Checks that enough validators attest the generation and the era, and returns the voters' heights."""
     reader = Reader(proof)
     node = digest("nonce", nonce)
     path = reader.listed(lambda reader: (reader.flag(), reader.digest()))
