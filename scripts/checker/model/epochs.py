@@ -119,7 +119,7 @@ class Epochs(Orders):
             self.last_loss = self.height
             self.keep(self.salvage(h), new)
         if max(self.config.version, new.loss.version or 0) >= 5:
-            self.suspended, self.awaits_quorum = set(range(len(new.validators))), True
+            self.suspended, self.awaited = set(range(len(new.validators))), set(new.members)
         self.put("count", max(self.state["count"], new.loss.next_account))
         for key in [key for key in self.state if type(key) is tuple and key[0] == "currency"]:
             self.change(key, paused=True)

@@ -64,13 +64,13 @@ class Orders(Names):
                     f"name {label!r} of {a} is used again or out of order",
                 )
                 cuts.append((self.height, job, total, first + count, entry))
+            for line in s.lines * bool(self.suspended):
+                e(
+                    "guides/settling S9",
+                    not self.is_suspended(F.actor(line)),
+                    "a suspended account uses up a name",
+                )
             for line in s.lines * (self.config.version < 4 or not is_claim(s)):
-                if self.suspended:
-                    e(
-                        "guides/settling S9",
-                        not self.is_suspended(F.actor(line)),
-                        "a suspended account uses up a name",
-                    )
                 if line.op in ("pay", "hold", "accept", "join") and self.recoveries:
                     e(
                         "guides/settling S9",
@@ -150,7 +150,8 @@ class Orders(Names):
     def resume(self, member: int) -> str:
         own = {m for m in self.suspended if self.carer(m) == member}
         self.suspended -= own
-        self.awaits_quorum = self.issuers_wait()
+        if not self.issuers_wait():
+            self.awaited = set()
         return "settled" if own else "lapsed"
 
     def open_accounts(self, entry: Parsed, member: int, count: int) -> str:

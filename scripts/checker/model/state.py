@@ -51,7 +51,8 @@ class State:
         self.admitted = {}
         self.salvages = {}
         self.last_loss = 0  # The height of the last one that has led into version 4
-        self.suspended, self.awaits_quorum = set(), False  # By the member that opened the accounts
+        self.suspended = set()  # By the member that opened the accounts
+        self.awaited = set()  # The members at the last loss, until a quorum of them has resumed
         self.standing = []  # Freezes, thaws and accounts' new keys
         self.announced, self.threshold = {}, None
         self.issued = {}  # For a currency and a name, who has changed the supply
@@ -106,8 +107,8 @@ class State:
         return bool(x) and x.member in self.suspended and self.carer(x.member) is not None
 
     def issuers_wait(self) -> bool:
-        members = self.config.members
-        return self.awaits_quorum and len(set(members) - self.suspended) < quorum(len(members), "byzantine")
+        present = self.awaited & set(self.config.members)
+        return bool(present) and len(present - self.suspended) < quorum(len(present), "byzantine")
 
     def currency(self, a: int) -> Currency:
         return self.state["currency", self.account(a).currency]

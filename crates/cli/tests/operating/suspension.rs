@@ -61,7 +61,9 @@ fn each_members_accounts_wait_for_that_member_and_the_commands_say_so() {
     doomed.run(named).fails(4, "switchyard member resume");
     doomed.net.folder.write("list.csv", "from,to,amount\n5,20,3\n4,20,2\n");
     let list = "submit list.csv --name wages --results list.out";
-    doomed.run(list).fails(1, "account 5 has been suspended since a loss, until member 1");
+    doomed.run(list).fails(3, "account 5 has been suspended since a loss, until member 1");
+    doomed.net.folder.write("early.csv", "from,to,amount\n5,20,4\n4,20,4\n");
+    doomed.run("submit early.csv --name wages --results early.out").fails(3, "has sent no payment");
     doomed.run("transfer --from 4 --to 5 --amount 1").done();
 
     doomed.run("checkpoint --out checkpoint.json").done();
@@ -72,9 +74,10 @@ fn each_members_accounts_wait_for_that_member_and_the_commands_say_so() {
     doomed.run("order send resume.json").done();
     assert_eq!(
         (doomed.run(named).done()["repeat"].take(), doomed.run(list).done()["repeats"].take()),
-        (json!(false), json!(1))
+        (json!(false), json!(0))
     );
     assert_eq!(doomed.run("balance 5").done()["balance"], 1000 + 1 - 7 - 3);
+    assert_eq!(doomed.run("balance 4").done()["balance"], 1000 - 1 + 7 - 2);
     doomed.run("audit").done();
 }
 

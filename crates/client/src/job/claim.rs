@@ -15,6 +15,7 @@ use switchyard_types::*;
 use tokio::time::{Duration, Instant};
 
 use super::{Job, Run, Verdict};
+use crate::suspension::suspension_text;
 use crate::{Error, Keys};
 
 /// A job claims its payers in groups of these sizes, the last of which repeats, and goes on only while it is ahead. Most rivals
@@ -59,8 +60,15 @@ impl Run {
         Ok(())
     }
 
-    /// Claims pass a pause, and would bind the name of a list that cannot be paid yet. Before version 4 they do not pass.
+    /// Claims pass a pause, and would bind the name of a list that cannot be paid yet. Before version 4 they do not pass, and
+    /// they never pass a suspension. A list that cannot claim all its payers claims none.
     async fn require_a_running_payer(&self) -> Result<(), Error> {
+        if let Some(&(account, keeper)) =
+            Box::pin(self.suspended_accounts()).await.unwrap_or_default().first()
+        {
+            let detail = suspension_text(account, keeper);
+            return Err(self.unclaimed(Error::Refused { cause: Cause::Paused, detail }));
+        }
         let (sets, Some(paused)) = self.paused_sets().await else { return Ok(()) };
         let are_others_free = self.client.shared.chain.has_reached(FormatVersion::V4, self.generation);
         match are_others_free && sets.len() < self.job.independent_actors().len() {

@@ -29,7 +29,7 @@ impl Run {
         (sets, detail.map(|detail| Error::Refused { cause: Cause::Paused, detail }))
     }
 
-    async fn suspended_accounts(&self) -> Result<Vec<(AccountId, ValidatorId)>, Error> {
+    pub(super) async fn suspended_accounts(&self) -> Result<Vec<(AccountId, ValidatorId)>, Error> {
         let left = (0..self.actors.len()).flat_map(|actor| self.left(actor));
         let lines = left.filter_map(|at| line_at(self.job.action(), *at));
         if self.client.epochs().newest_recovery().is_none() {

@@ -55,13 +55,18 @@ impl State {
             && content.lines().filter(LineRef::waits_in_a_pause).any(is_stopped)
     }
 
-    /// Whether a line, other than a claim, needs an account that is suspended. Such an account can only be paid.
+    /// Whether it needs an account that is suspended. Such an account can only be paid. Even a claim waits, since the thief of a
+    /// replaced key could spoil a name by it.
     pub fn meets_a_suspension(&self, content: &Content) -> bool {
         let is_suspended = |account| self.check_resumed(account).is_err();
         let is_stopped = |line: LineRef| {
             line.needs_resumed().any(is_suspended) || line.changes_supply() && self.are_issuers_suspended()
         };
-        self.may_suspend_anybody() && !content.is_claim() && content.lines().any(is_stopped)
+        self.may_suspend_anybody()
+            && match content.action {
+                Action::Account { account, .. } => is_suspended(account),
+                _ => content.lines().any(is_stopped),
+            }
     }
 
     fn check_issuer_resumed(&self, issuer: AccountId) -> Result<(), Outcome> {

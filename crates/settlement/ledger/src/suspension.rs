@@ -12,8 +12,9 @@ use crate::state::State;
 pub struct Suspension {
     /// By the member that has opened the accounts. So those of a leaver wait even if their new keeper has resumed its own.
     members: ValidatorSet,
-    /// No quorum has resumed yet. Any quorum has an honest member that knows of each motion which the loss has undone.
-    awaits_quorum: bool,
+    /// The members of the loss's time, until a quorum of them has resumed. Any such quorum has an honest member that knows of each
+    /// motion which the loss has undone. A later newcomer need not know of it.
+    awaited: ValidatorSet,
     /// For each currency that a loss has left without an issuer, the last that it had.
     pub dismissed: BTreeMap<CurrencyId, AccountId>,
 }
@@ -23,7 +24,7 @@ impl Suspension {
     pub fn begin(&mut self, epoch: &EpochConfig, height: Height) {
         if epoch.last_suspension() == Some(height) {
             self.members = (0..epoch.validators.len() as u16).map(ValidatorId).collect();
-            self.awaits_quorum = true;
+            self.awaited = epoch.committee().validators().collect();
         }
     }
 }
@@ -54,12 +55,10 @@ impl State {
 
     /// An issuer's own member may be the very one that a lost motion has taken the currency from. So issuers wait for a quorum.
     pub fn are_issuers_suspended(&self) -> bool {
-        let Suspension { members, awaits_quorum, .. } = &self.governance.suspension;
-        *awaits_quorum && {
-            let committee = self.committee();
-            let resumed = committee.validators().filter(|member| !members.contains(*member));
-            resumed.count() < committee.quorum(FaultModel::Byzantine)
-        }
+        let Suspension { members, awaited, .. } = &self.governance.suspension;
+        let present = || awaited.iter().filter(|member| self.committee().has(*member));
+        let (size, resumed) = (present().count(), present().filter(|its| !members.contains(*its)).count());
+        size > 0 && resumed < Committee::new(size).quorum(FaultModel::Byzantine)
     }
 
     pub fn resume_member(&mut self, member: ValidatorId) -> Verdict {
@@ -70,7 +69,9 @@ impl State {
         };
         let members = before.iter().filter(stays).collect();
         self.governance_mut().suspension.members = members;
-        self.governance_mut().suspension.awaits_quorum = self.are_issuers_suspended();
+        if !self.are_issuers_suspended() {
+            self.governance_mut().suspension.awaited = ValidatorSet::default();
+        }
         Ok(Outcome::Settled)
     }
 }

@@ -606,6 +606,30 @@ fn a_machine_that_a_decision_names_copies_from_few_holders_only_the_ancestors_of
     assert!(copies_the_last_copy(7, true));
 }
 
+/// A known issue. An ancestry ties the block to the decision, but nothing ties the proposal under its certificate.
+#[test]
+#[should_panic(expected = "a false proposal has halted it")]
+fn known_bug_replaced_keys_halt_a_laggard_by_a_true_block_under_a_false_proposal() {
+    let mut core = shown_a_forgery(FormatVersion::V4);
+    let held = headers_after(&core, 7);
+    let mut decision = decision(&core, &[], true);
+    (decision.base.height, decision.base.block) = (held[3].height, held[3].hash());
+    core.on_summons(core.recovery.id, Some(&decision));
+    core.corroboration.questions.clear();
+    let read = |height: Height| Ok::<_, ()>(held[height.0 as usize - 1].clone());
+    let path = held[3].ancestry_of(Height(1), read).unwrap().unwrap();
+    let proof = Message::Ancestry { height: Height(1), descendant: held[3].clone().into(), path };
+    let (liar, holder) = ((PEERS[0], Digest([66; 32])), (PEERS[1], Digest([7; 32])));
+    for (peer, proposal) in [liar, holder] {
+        let certificate = certify(&core, (Round(0), 1), proposal, 7).certificate;
+        core.on_proposals(peer, Vec::new(), Some(certificate.clone()));
+        core.on_frame(peer, &proof.encode());
+        core.now = core.corroboration.questions.values().map(|its| its.until).max().unwrap();
+        core.on_proposals(peer, Vec::new(), Some(certificate));
+    }
+    assert!(!core.halted, "a false proposal has halted it");
+}
+
 /// No design can prevent it. The peers are thieves of a quorum of the only keys that it knows, and it hears nobody else.
 #[test]
 #[should_panic(expected = "the founding keys made it copy")]

@@ -215,6 +215,22 @@ fn the_accounts_of_a_suspended_leaver_wait_until_their_keeper_resumes_anew() {
     }
 }
 
+/// They need not know of the motions that the loss has undone.
+#[test]
+fn members_that_are_admitted_after_a_loss_do_not_count_towards_the_quorum_that_frees_issuers() {
+    let mut chain = Chain::of(genesis_with_currencies(8));
+    chain.execute_loss(0);
+    chain.commit(1);
+    carry(&mut chain, |chain| admit(chain, 4, "elm"));
+    carry(&mut chain, |chain| admit(chain, 5, "fir"));
+    for member in 0..3 {
+        assert_eq!(chain.account_order(0, AccountOrder::ResumeCurrency), Paused);
+        assert_eq!(chain.obey(member, MemberOrder::RESUME), Settled);
+        crate::names::restart(&mut chain);
+    }
+    assert_eq!(chain.account_order(0, AccountOrder::ResumeCurrency), Settled);
+}
+
 #[test]
 fn members_never_change_together_with_a_switch_out_of_raft() {
     let mut chain = pilot(4);

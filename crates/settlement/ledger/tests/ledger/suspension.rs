@@ -68,6 +68,24 @@ fn a_suspended_account_can_only_be_paid_until_its_own_member_resumes() {
     assert_eq!((suspended(&chain), chain.run(transfer(2, 0, 5).into())), (vec![2, 3], Paused));
 }
 
+/// The key may be one that a lost block has replaced.
+#[test]
+fn a_suspended_accounts_key_can_neither_claim_a_name_nor_spend_one_on_an_order() {
+    let mut chain = Chain::new(4);
+    lose(&mut chain, Undone::default());
+    let claim = named(chain.pay(1, 1, 0), &claim_label("rent", 0), 0, 0);
+    assert!(claim.content.is_claim());
+    let orders = [AccountOrder::RaiseFence { number: 1 }, AccountOrder::ResumeCurrency].map(|order| {
+        let action = Action::Account { account: AccountId(1), order };
+        named(chain.submission(claim.key, action), "rent", 0, 0)
+    });
+    assert_eq!([claim, orders[0].clone(), orders[1].clone()].map(|its| chain.fate(&its)), [Fate::Paused; 3]);
+    assert_eq!(chain.account_order(1, AccountOrder::RaiseFence { number: 1 }), Settled);
+    assert_eq!(resume(&mut chain, 1), Settled);
+    let rent = named(chain.pay(1, 0, 5), "rent", 0, 0);
+    assert_eq!(chain.outcome(&rent), Settled);
+}
+
 #[test]
 fn an_order_to_resume_does_not_outlast_the_next_loss() {
     let mut chain = Chain::new(4);

@@ -93,7 +93,10 @@ fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &s
         (Scope::Account(payer), Some(fence)) if message.contains("unauthorised: ") => {
             fence > case.books.fence(payer, *floor)
         }
-        _ => message.contains("paused: ") && !content.is_claim() && content.lines().any(is_stopped),
+        _ if content.is_claim() => {
+            message.contains("paused: ") && content.lines().any(|line| is_suspended(line.actor()))
+        }
+        _ => message.contains("paused: ") && content.lines().any(is_stopped),
     };
     let mut submissions = case.record.writes.iter().map(|write| &write.submission);
     message.contains("It can still settle")

@@ -401,6 +401,11 @@ impl Model {
             _ if content.name.is_some() && content.lines().any(|line| self.is_suspended(line)) => {
                 Err(Fate::Paused)
             }
+            _ if content.name.is_some()
+                && matches!(content.action, Action::Account { account, .. } if self.bank.is_suspended(account)) =>
+            {
+                Err(Fate::Paused)
+            }
             _ if self.is_crowded() && !self.has_turn(content, member) => Err(Fate::Full),
             _ if self.overdue.iter().any(|release| self.awaits_release(content, release.payer)) => {
                 Err(Fate::Full)
