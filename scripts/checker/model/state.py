@@ -52,7 +52,8 @@ class State:
         self.admitted = {}
         self.salvages = {}
         self.last_loss = 0  # The height of the last one that has led into version 4
-        self.suspended, self.awaits_quorum = set(), False  # By the member that opened the accounts
+        self.suspended = set()  # By the member that opened the accounts
+        self.awaited = set()  # The members at the last loss, until a quorum of them has resumed
         self.last_suspension = 0
         self.ordered = {}  # The newest key that each validator and operator has ordered
         # For an account and a key, the time of the block in which it gave that up or got it back, in this generation
@@ -111,8 +112,8 @@ class State:
         return bool(x) and x.member in self.suspended and self.carer(x.member) is not None
 
     def issuers_wait(self) -> bool:
-        members = self.config.members
-        return self.awaits_quorum and len(set(members) - self.suspended) < quorum(len(members), "byzantine")
+        present = self.awaited & set(self.config.members)
+        return bool(present) and len(present - self.suspended) < quorum(len(present), "byzantine")
 
     def currency(self, a: int) -> Currency:
         return self.state["currency", self.account(a).currency]
