@@ -137,6 +137,28 @@ def false_answers(c: Chain) -> dict[str, tuple[Any, ...]]:
         ),
         "a wrong supply": ("currency", lambda x, j: {**x, "value": (*x["value"][:2], 5, False)}),
         "a fence that nobody raised": ("fence", lambda x, j: {**x, "number": x["number"] + 10**12}),
+        "a fence outlasts a loss": (
+            "line",
+            lambda x, j: (
+                x.get("ref")
+                and c.refs.get(x["ref"])
+                and j.losses
+                and {"kind": "fenced_off", "ids": "", "refs": [x["ref"]], "raised": 0}
+            ),
+        ),
+        "a hold has other labels": (
+            "labels",
+            lambda x, j: x["labels"] and {**x, "labels": ("another", *x["labels"][1:])},
+        ),
+        "an old attestation": ("attested", lambda x, j: {**x, "nonce": flip(x["nonce"])}),
+        "a false attestation": ("attested", lambda x, j: {**x, "proof": flip(x["proof"])}),
+        "an ended deal is forgotten": (
+            "deal",
+            lambda x, j: (
+                0 < (x.get("ended") or 0) <= j.floor
+                and {"kind": "forgotten", "ids": "", "what": "deal", "id": x["id"]}
+            ),
+        ),
         "a credit is left out": (
             "rows",
             lambda x, j: (k := money(x)) is not None and {**x, "rows": x["rows"][:k] + x["rows"][k + 1 :]},
@@ -227,6 +249,17 @@ def false_blocks() -> dict[str, tuple[Any, ...]]:
             "a later try",
             lambda e: first("join", "held")(e) and len(e.outcomes) == 1,
             before("frozen", lambda x: x, id=lambda s: b"\xff" * 16),
+        ),
+        "a release has other labels": (
+            "the release of",
+            lambda e: first("release", "released")(e) and e.sub.lines[0].ref,
+            relabel,
+        ),
+        "a suspended account pays": ("not paused", first("pay", "paused"), outcome("settled")),
+        "a key with a fence returns": (
+            "not weak_key",
+            lambda e: e.sub.kind == 1 and e.sub.order.kind == 2 and e.outcomes == ["weak_key"],
+            outcome("settled"),
         ),
         "a deal is joined after a loss": ("not lapsed", first("join", "lapsed"), outcome("held")),
         "an id twice": ("P1", paid, twice()),
