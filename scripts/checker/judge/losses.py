@@ -64,6 +64,16 @@ class Losses(History):
                 "S9", after is None or not any(is_last and t < settled for t, is_last in replaced), what
             )
 
+    def unseen_orders(self, k: int, subject: tuple[int, str]) -> list[object]:
+        """The values of orders that only the blocks at the end of a lost chain can hold, which no follower saw."""
+        return [
+            x["value"]
+            for x in self.by["order"]
+            if x["subject"] == subject
+            and any(loss["recorded"] - 60 < x["t"] < loss["began"] for loss in self.losses[: k + 1])
+            and not any(x["id"] in chain.ids for chain in self.chains)
+        ]
+
     def judge_orders(self, k: int, height: int, settled: int) -> None:
         """The last order on each subject counts, on whichever chain it was given."""
         lost, c, given = self.chains[k], self.chains[k + 1], defaultdict(set)
@@ -75,7 +85,7 @@ class Losses(History):
             if not before or before.member in c.successors | lost.successors:
                 continue
             old, orders = getattr(before, field), sorted(orders, key=lambda order: order[0])
-            values = [old, *(value for _, value in orders)]
+            values = [old, *(value for _, value in orders), *self.unseen_orders(k, (a, field))]
             if field == "frozen":
                 values = [old or value for value in values]
             what = f"after loss {k}, the {field} of account {a} is {getattr(after, field)}, despite {orders[-3:]}"

@@ -67,6 +67,9 @@ class Caller(Worker):
         )
         self.sent.append(s := F.parse("submission", raw))
         s.tries = s.refusals = 0
+        if s.kind == 1 and (o := s.order).kind in (1, 2):
+            field, value = ("frozen", o.frozen) if o.kind == 1 else ("key", o.key)
+            self.log.add("order", id=(s.scope, s.id), subject=(o.account, field), value=value)
         return s
 
     def answer(self, call: Call, s: Parsed, got: Failure | Json) -> Parsed | None:
