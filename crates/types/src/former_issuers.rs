@@ -6,6 +6,8 @@ use crate::*;
 
 /// The name of a list of former issuers starts with this.
 pub const FORMER_ISSUERS_LABEL: &str = "former issuers ";
+/// The lists of one currency may hold so many accounts, since each issue looks them all up on the disk.
+pub const FORMER_ISSUERS_MAX: usize = 32;
 /// So many tries of a former issuer's job are looked at.
 const TRIES: usize = 13;
 
@@ -14,9 +16,61 @@ pub fn labels_of_tries(label: &str) -> impl Iterator<Item = String> {
     std::iter::successors(stems_of_tries(label).next(), |label| Some(refused_label(label))).take(TRIES)
 }
 
-/// Whether an [appointment](Note::Appointment) comes from a list of former issuers, and not from a motion.
-pub fn is_listed(appointment: &IncludedCut) -> bool {
-    appointment.results.outcomes().all(|outcome| !outcome.is_success())
+/// An issuer's predecessors from before version 4. To find them, [take](Self::take) each [wanted](Self::wanted) note.
+#[derive(Debug)]
+pub struct IssuerLineage {
+    /// Each has a height by which it had been replaced.
+    pub unnoted: Vec<(AccountId, Height)>,
+    /// The last issuer that a motion named before version 4, if any. Only a list tells who came before it.
+    pub earliest: Option<AccountId>,
+    /// How many notes the lists have left.
+    pub slots: u32,
+    founding_accounts: u32,
+    /// The issuer whose appointment comes next, and the height of its successor's.
+    next: Option<(AccountId, Option<Height>)>,
+    is_whole: bool,
+}
+
+impl IssuerLineage {
+    pub fn new(issuer: AccountId, founding_accounts: u32) -> Self {
+        let (unnoted, next) = (Vec::new(), Some((issuer, None)));
+        Self { unnoted, earliest: None, slots: 0, founding_accounts, next, is_whole: false }
+    }
+
+    pub fn wanted(&self) -> Option<Note<'static>> {
+        let listed = self.earliest.map(|earliest| Note::FormerIssuer { earliest, slot: self.slots });
+        self.next.map(|(issuer, _)| Note::Appointment { issuer }).or(listed).filter(|_| !self.is_whole)
+    }
+
+    /// None says that the book lacks the wanted note.
+    pub fn take(&mut self, note: Option<IncludedCut>) {
+        let before = note.as_ref().and_then(|note| match note.scope {
+            Scope::Account(before) => Some((before, note.height)),
+            Scope::Member(_) => None,
+        });
+        match (self.next.take(), note) {
+            (Some(_), Some(_)) => self.next = before.map(|(before, height)| (before, Some(height))),
+            (Some((issuer, replaced)), None) => {
+                self.unnoted.extend(replaced.map(|height| (issuer, height)));
+                self.earliest = Some(issuer).filter(|issuer| issuer.0 >= self.founding_accounts);
+            }
+            (None, Some(_)) => {
+                self.unnoted.extend(before);
+                self.slots += 1;
+            }
+            (None, None) => self.is_whole = true,
+        }
+    }
+
+    pub fn lacks_list(&self) -> bool {
+        self.earliest.is_some() && self.slots == 0
+    }
+
+    /// Whether a list would add this account, if it has the issuer's currency.
+    pub fn may_list(&self, account: AccountId) -> bool {
+        self.earliest.is_some_and(|earliest| (self.founding_accounts..earliest.0).contains(&account.0))
+            && self.unnoted.iter().all(|(known, _)| *known != account)
+    }
 }
 
 impl IncludedCut {

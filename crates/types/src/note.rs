@@ -18,12 +18,14 @@ pub enum Note<'a> {
     /// the slots in turn.
     Issue { stem: &'a str, slot: u32 },
     /// A motion has named this issuer. The cut's scope is the one before it, or [`Note::SCOPE`] if there was none.
-    /// From version 5 on, a [list](is_listed) adds those from before version 4.
     Appointment { issuer: AccountId },
     /// From version 5 on: the account's key has been replaced in this generation. The cut's id is the start of the first.
     FirstKey { generation: GenerationMark, account: AccountId },
     /// From version 5 on: the account has been given this further key.
     LaterKey { generation: GenerationMark, account: AccountId, key: PublicKey },
+    /// From version 5 on: a list says that the cut's scope was an issuer before the [`earliest`](IssuerLineage::earliest) known
+    /// one. Lists fill the slots in turn. A first one that names nobody leaves [`Note::SCOPE`].
+    FormerIssuer { earliest: AccountId, slot: u32 },
 }
 
 impl Note<'_> {

@@ -59,10 +59,10 @@ enum Step {
         #[command(flatten)]
         signer: SignerOptions,
     },
-    /// Tell the ledger who issued a currency before version 4, as its issuer. Run it once, if an issue asks for that
+    /// Tell the ledger who issued a currency before version 4, as its issuer. Run it if an issue asks for that
     ListFormer {
         code: String,
-        /// If the oldest blocks are pruned: the account of each issuer that a motion named under release 0.7.0. Too many are safe
+        /// If the oldest blocks are pruned: the account of each issuer that a motion named under release 0.7.0. Too many are safe, up to 32, and a later run can add more
         #[arg(long, value_name = "ACCOUNT", value_parser = values::account, value_delimiter = ',')]
         accounts: Option<Vec<AccountId>>,
         #[command(flatten)]

@@ -1,7 +1,7 @@
 //! The command `fence`.
 //!
 //! A raise can skip numbers, so use the fence that it returns. After an accepted loss a fence has too many digits for most
-//! readers of JSON, and so is given as a string.
+//! readers of JSON, so it is always given as a string.
 
 use switchyard_types::*;
 
@@ -36,7 +36,7 @@ pub async fn run(Args { step: Step::Raise { account, signer } }: Args) -> Result
     require_owner(&client, account, &key).await?;
     let (fence, receipt) = client.raise_fence(&key, account).await?;
     let mut summary = Summary::of(receipt);
-    summary.json["fence"] = fence.since.map_or(fence.number.into(), |_| fence.to_string().into());
+    summary.json["fence"] = fence.to_string().into();
     summary.text += &format!("\nPay with --fence {fence}");
     Ok(summary.saved(&client, destination))
 }

@@ -32,7 +32,7 @@ fn assert_settlements_stand(release: &str) {
     }
     assert_eq!(folder.run("issue --to 101 --amount 500 --name funding --issuer 100").done()["repeat"], true);
     assert_eq!(folder.run("balance 101").done()["balance"], 500);
-    assert!(number(&folder.run("fence raise 14").done()["fence"]) > 1);
+    assert!(folder.run("fence raise 14").done()["fence"].as_str().unwrap().parse::<u64>().unwrap() > 1);
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
 

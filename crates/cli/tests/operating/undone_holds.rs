@@ -60,7 +60,7 @@ fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_l
         doomed.run(&format!("hold accept {}", placed["hold"].as_str().unwrap())).done();
         assert_eq!(doomed.run("balance 3").done()["balance"], 1100);
     };
-    let raise = |doomed: &Doomed| doomed.run("fence raise 4").done()["fence"].to_string().replace('"', "");
+    let raise = |doomed: &Doomed| doomed.run("fence raise 4").done()["fence"].as_str().unwrap().to_owned();
     let pay =
         |fence: &str| format!("transfer --from 4 --to 5 --amount 100 --name run-{fence} --fence {fence}");
     let other = |options| doomed.run(&format!("hold place --from 2 --to 6 --name other {options}"));

@@ -135,7 +135,11 @@ fn the_ledger_keeps_a_new_issuer_from_the_names_of_those_that_it_has_listed() {
         if is_pruned {
             prune(folder);
             folder.run("currency list-former EUR").fails(2, "--accounts");
-            folder.run(&format!("currency list-former EUR --accounts {first}")).done();
+            // The first list is wrong, and the second mends it.
+            for (stated, listed) in [(second, vec![]), (first, vec![first])] {
+                let answer = folder.run(&format!("currency list-former EUR --accounts {stated}")).done();
+                assert_eq!(answer["former_issuers"], serde_json::json!(listed));
+            }
         }
         assert_eq!(
             folder.run("currency list-former EUR").done()["former_issuers"],
@@ -271,4 +275,28 @@ fn the_end_of_a_hold_has_its_labels_although_its_first_block_is_pruned() {
     let short = place(3);
     folder.await_status(|_| folder.run("balance 1").done()["held"] == 0);
     assert_eq!(end_of(short), ("release", "ORDER-1".into(), true));
+}
+
+/// The command reads its key after the hold, so a pipe keeps it waiting while another accepts, and that block is pruned.
+#[test]
+fn an_accept_that_another_has_overtaken_gives_the_height_of_the_end_although_that_block_is_pruned() {
+    use std::io::Write;
+    use std::os::unix::fs::OpenOptionsExt;
+    let Net { folder, processes: _running } = &pruning_net(FormatVersion::NEWEST);
+    folder.run(&format!("account rekey 2 --public-key {}", new_key(folder, "payee.key"))).done();
+    let placed = folder.run("hold place --from 1 --to 2 --amount 5 --expires-in 900").done();
+    let accept = |key| format!("hold accept {} --key {key}", placed["hold"].as_str().unwrap());
+    let mut pipe = std::process::Command::new("mkfifo");
+    assert!(pipe.args(["-m", "600"]).arg(folder.path("late.key")).status().unwrap().success());
+    let late = folder.spawn(&accept("late.key"));
+    let mut opening = std::fs::File::options();
+    opening.write(true).custom_flags(rustix::fs::OFlags::NONBLOCK.bits() as i32);
+    let mut pipe = crate::fixture::eventually(|| opening.open(folder.path("late.key")).ok());
+    let ended = folder.run(&accept("payee.key")).done()["ended_height"].take();
+    prune(folder);
+    pipe.write_all(folder.read("payee.key").as_bytes()).unwrap();
+    drop(pipe);
+    let late = crate::fixture::Ran::of(late).done();
+    assert!(ended.is_u64() && late["repeat"] == true, "{late}");
+    assert_eq!(late["ended_height"], ended);
 }

@@ -70,7 +70,7 @@ impl Client {
         try_join_all(checks).await.map(drop)
     }
 
-    async fn currency_of(&self, account: AccountId) -> Result<CurrencyId, Error> {
+    pub(super) async fn currency_of(&self, account: AccountId) -> Result<CurrencyId, Error> {
         Ok(self.account(account, None).await?.1.currency)
     }
 

@@ -13,19 +13,25 @@ pub trait Application {
     /// Why the certified state would leave the submission out, if that is clear without the disk.
     fn check(&self, submission: &Submission) -> Option<Fate>;
 
-    /// Gives the function that makes every read for an execution before the next commit. That function does not
+    /// Gives the function that makes the reads for an execution before the next commit. That function does not
     /// borrow the application, so nobody else has to wait for the disk.
     fn fetcher(&self) -> Fetcher<Self::Fetched>;
 
-    /// Undoes whatever was executed after the proposal's parent, and then executes the proposal. It reads no disk.
+    /// Undoes whatever was executed after the proposal's parent, and then executes the proposal. It reads the disk only for
+    /// what no fetch can foresee. If such a read fails, the proposal must not be committed or built on.
     ///
     /// `batches` are those that the proposal names, with their signatures checked. Panics unless the parent is the
     /// newest committed proposal, or is executed and not undone.
-    fn execute(&mut self, proposal: &Proposal, batches: &[Batch], fetched: Self::Fetched) -> Execution;
+    fn execute(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        fetched: Self::Fetched,
+    ) -> Result<Execution, Unreadable>;
 
     /// Executes a certified step again, and may take its state roots on trust. Until a later block has been executed
     /// in full and committed, nothing may be read or undone, and no snapshot taken.
-    fn skim(&mut self, step: &Step, fetched: Self::Fetched) -> Execution;
+    fn skim(&mut self, step: &Step, fetched: Self::Fetched) -> Result<Execution, Unreadable>;
 
     /// Makes the commit's steps final. Panics unless they are the oldest that are executed and uncommitted.
     fn commit(&mut self, commit: &Commit);
@@ -39,7 +45,7 @@ pub trait Application {
     /// Fetches and executes at once, for a caller that shares the application with no other thread.
     fn fetch_and_execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
         let fetched = self.fetcher()(batches)?;
-        Ok(self.execute(proposal, batches, fetched))
+        self.execute(proposal, batches, fetched)
     }
 }
 

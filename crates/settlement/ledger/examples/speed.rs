@@ -318,6 +318,9 @@ fn main() {
         (number(2).unwrap_or(accounts), |part| std::env::args().nth(3).is_none_or(|its| its == part));
     let test = TestNetwork { account_keys: keys.try_into().ok(), ..TestNetwork::new(1, accounts, 1 << 32) };
     let genesis = test.genesis(Committee::new(49), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
+    let version =
+        std::env::var("LEDGER_VERSION").map_or(genesis.version, |text| text.parse().expect("a number"));
+    let genesis = Genesis { version, ..genesis };
     let epochs = EpochChain::new(&genesis);
     let start = || Driver {
         ledger: Ledger::new(&genesis, genesis.test_accounts((0..).map(key_of))),

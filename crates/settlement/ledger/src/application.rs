@@ -1,6 +1,6 @@
 //! The ledger as the consensus core sees it.
 
-use switchyard_application::{Application, Fetcher, Snapshot};
+use switchyard_application::{Application, Fetcher, Snapshot, Unreadable};
 use switchyard_types::*;
 
 use crate::{Fetched, Ledger};
@@ -17,11 +17,16 @@ impl Application for Ledger {
         Box::new(|batches| shelved.fetch(batches))
     }
 
-    fn execute(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched) -> Execution {
+    fn execute(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        names: Fetched,
+    ) -> Result<Execution, Unreadable> {
         self.execute_with(proposal, batches, names)
     }
 
-    fn skim(&mut self, step: &Step, names: Fetched) -> Execution {
+    fn skim(&mut self, step: &Step, names: Fetched) -> Result<Execution, Unreadable> {
         self.skim(step, names)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The book notes which keys each account has had in the generation, since a recovery ends all earlier submissions anyway. A
 //! return leaves a memo among the ids, which outlives every submission that is dated before it. That cannot stop a service
-//! which has missed the change, and signs anew behind its old fence. So a key whose fence has been raised does not return at all.
+//! which has missed the change, and signs anew behind its old fence. So a key whose fence has been raised does not return within the generation.
 
 use switchyard_types::limits::ID_EARLY_MAX;
 use switchyard_types::*;
@@ -55,10 +55,14 @@ impl State {
 
     /// Whether `key` would return to `account` with a raised fence.
     pub fn is_barred(&self, account: AccountId, key: PublicKey) -> bool {
-        let keys = &self.accounts.keys;
         self.has_had(account, key)
             && self.accounts.get(account).is_some_and(|its| its.key != key)
-            && keys.find(&key).is_some_and(|number| keys.get(number).fence > 0)
+            && self.has_raised_fence(&key)
+    }
+
+    fn has_raised_fence(&self, key: &PublicKey) -> bool {
+        let keys = &self.accounts.keys;
+        keys.find(key).is_some_and(|number| keys.get(number).fence > 0)
     }
 
     fn has_had(&self, account: AccountId, key: PublicKey) -> bool {
@@ -80,10 +84,13 @@ impl State {
             self.take_note_with(first, (Scope::Account(account), start_of(&old)), stamp, line);
         }
         self.push_key_memo(key_change_key(KeyChange::Lost, account, &old), stamp);
-        if self.has_had(account, new) {
+        let has_had = self.has_had(account, new);
+        // Version 4 noted no keys, so one that a service fences may be returning although the book does not say so.
+        if has_had || self.has_raised_fence(&new) {
             self.push_key_memo(key_change_key(KeyChange::Regained, account, &new), stamp);
             self.key_change_bounds.raise(account, stamp.time);
-        } else {
+        }
+        if !has_had {
             self.take_note(
                 Note::LaterKey { generation, account, key: new },
                 Scope::Account(account),
@@ -113,8 +120,10 @@ impl State {
         let is_outdated = |account: AccountId| {
             born <= buckets[account.0 as usize % BUCKETS] + ID_EARLY_MAX
                 && time_of(KeyChange::Regained, account).is_some_and(|gained| {
-                    born < gained
-                        || time_of(KeyChange::Lost, account).is_some_and(|lost| born <= lost + ID_EARLY_MAX)
+                    // A later loss of the key is of an earlier generation. The bounds do not cover it, and they differ
+                    // between validators, so it must not count.
+                    let lost = time_of(KeyChange::Lost, account).filter(|lost| *lost <= gained);
+                    born < gained || lost.is_some_and(|lost| born <= lost + ID_EARLY_MAX)
                 })
         };
         let orderer = if let Action::Account { account, .. } = content.action { Some(account) } else { None };

@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use crate::accounts::Accounts;
 use crate::cutter::Cutter;
-use crate::names::{Fetched, Shelf, Shelved};
+use crate::names::{Fetched, Shelf, Shelved, Unreadable};
 use crate::prepare;
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
@@ -96,30 +96,37 @@ impl Ledger {
 
     /// Where to fetch the names for an execution that comes before the next commit.
     pub fn shelved(&self) -> Shelved {
-        let State { charter, book, .. } = &self.state;
-        let has_lineages = charter.accounts_before_notes.is_some() && self.state.follows(FormatVersion::V5);
-        Shelved { unnoted_issuers: charter.unnoted_issuers.clone(), has_lineages, ..book.shelved() }
+        Shelved { unnoted_issuers: self.state.charter.unnoted_issuers.clone(), ..self.state.book.shelved() }
     }
 
     /// As [`Self::execute_with`], for a ledger whose shelf cannot fail.
     pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Execution {
-        let names = self.shelved().fetch(batches).expect("the shelf cannot fail");
-        self.execute_with(proposal, batches, names)
+        let names = self.shelved().fetch(batches);
+        names.and_then(|names| self.execute_with(proposal, batches, names)).expect("the shelf cannot fail")
     }
 
     /// Undoes whatever was executed after the proposal's parent, and then executes the proposal. It reads no disk, except
-    /// for the names of issuers from before version 4.
+    /// for the names of issuers from before version 4. If that fails, the proposal must not be committed or built on.
     ///
     /// `batches` are those that it names, with their signatures checked, and `names` were fetched for them. Panics
     /// unless the parent is the newest committed proposal, or is executed and not undone.
-    pub fn execute_with(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched) -> Execution {
+    pub fn execute_with(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        names: Fetched,
+    ) -> Result<Execution, Unreadable> {
         self.cut(proposal, batches, names, &[])
     }
 
     /// Executes a certified step again in about half the time, taking its roots on trust. The root of the next
     /// block that is executed in full shows whether they were true. Until that one is committed, nothing may be read
     /// or undone, and no snapshot taken.
-    pub fn skim(&mut self, Step { proposal, batches, execution }: &Step, names: Fetched) -> Execution {
+    pub fn skim(
+        &mut self,
+        Step { proposal, batches, execution }: &Step,
+        names: Fetched,
+    ) -> Result<Execution, Unreadable> {
         self.skimmed = execution.headers.last().map(|header| header.height).or(self.skimmed);
         self.cut(proposal, batches, names, &execution.headers)
     }
@@ -130,7 +137,7 @@ impl Ledger {
         batches: &[Batch],
         mut names: Fetched,
         known: &[Header],
-    ) -> Execution {
+    ) -> Result<Execution, Unreadable> {
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");
         self.go_back_to(proposal.parent);
@@ -153,7 +160,7 @@ impl Ledger {
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });
-        execution
+        self.state.book.check_reads().map(|()| execution)
     }
 
     /// How many accounts there are after the proposal that was executed last.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use switchyard_application::{Application, Fetcher, Snapshot};
+use switchyard_application::{Application, Fetcher, Snapshot, Unreadable};
 
 use crate::accounts::Accounts;
 use crate::cutter::Cutter;
@@ -129,12 +129,21 @@ impl Application for Ledger {
         Box::new(|batches| shelved.fetch(batches))
     }
 
-    fn execute(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched) -> Execution {
-        self.cut(proposal, batches, names, &[])
+    fn execute(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        names: Fetched,
+    ) -> Result<Execution, Unreadable> {
+        Ok(self.cut(proposal, batches, names, &[]))
     }
 
-    fn skim(&mut self, Step { proposal, batches, execution }: &Step, names: Fetched) -> Execution {
-        self.cut(proposal, batches, names, &execution.headers)
+    fn skim(
+        &mut self,
+        Step { proposal, batches, execution }: &Step,
+        names: Fetched,
+    ) -> Result<Execution, Unreadable> {
+        Ok(self.cut(proposal, batches, names, &execution.headers))
     }
 
     fn commit(&mut self, commit: &Commit) {

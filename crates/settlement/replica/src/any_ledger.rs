@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use switchyard_application::{Application, Fetcher, PieceError, Restore, Snapshot, StateSize};
+use switchyard_application::{Application, Fetcher, PieceError, Restore, Snapshot, StateSize, Unreadable};
 use switchyard_ledger::{self as live, Inheritance, Ledger, NamePage, ReadError, Reading};
 use switchyard_legacy as legacy;
 use switchyard_types::*;
@@ -230,9 +230,14 @@ impl Application for AnyLedger {
         }
     }
 
-    fn execute(&mut self, proposal: &Proposal, batches: &[Batch], fetched: Fetched) -> Execution {
+    fn execute(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        fetched: Fetched,
+    ) -> Result<Execution, Unreadable> {
         match (&mut self.0, fetched) {
-            (Stage::Old(old), _) if proposal.rules() == Rules::Version3 => old.upgrade(proposal),
+            (Stage::Old(old), _) if proposal.rules() == Rules::Version3 => Ok(old.upgrade(proposal)),
             (Stage::Old(old), Fetched::Old(names)) => old.ledger.execute(proposal, batches, names),
             (Stage::Live(ledger), Fetched::Live(names)) => {
                 Application::execute(&mut **ledger, proposal, batches, names)
@@ -241,7 +246,7 @@ impl Application for AnyLedger {
         }
     }
 
-    fn skim(&mut self, step: &Step, fetched: Fetched) -> Execution {
+    fn skim(&mut self, step: &Step, fetched: Fetched) -> Result<Execution, Unreadable> {
         match (&mut self.0, fetched) {
             (Stage::Old(old), Fetched::Old(names)) if step.proposal.rules() < Rules::Version3 => {
                 old.ledger.skim(step, names)

@@ -66,7 +66,7 @@ impl Executor {
 
     fn execute(&self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
         let names = self.fetch_names(batches)?;
-        Ok(self.ledger.write().execute(proposal, batches, names))
+        self.ledger.write().execute(proposal, batches, names)
     }
 
     fn commit(&mut self, commit: &Commit, is_snapshot_due: bool) {
@@ -132,10 +132,10 @@ impl Executor {
         let is_old = headers.last().is_some_and(|last| last.height.0 + UNSKIMMED_BLOCKS <= tip.0);
         let again = if is_old && !needs_roots && self.skimmed_transfers < SKIMMED_TRANSFERS_MAX {
             self.skimmed_transfers += headers.iter().map(|header| header.transfers).sum::<u32>();
-            self.ledger.write().skim(step, names)
+            self.ledger.write().skim(step, names)?
         } else {
             self.skimmed_transfers *= u32::from(headers.is_empty());
-            self.ledger.write().execute(&step.proposal, &step.batches, names)
+            self.ledger.write().execute(&step.proposal, &step.batches, names)?
         };
         if again.headers != *headers {
             return Err(ReplicaError::Diverged { after: self.ledger.read().certified().height });

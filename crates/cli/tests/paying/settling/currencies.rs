@@ -77,7 +77,8 @@ fn members_add_a_currency_and_open_accounts_in_it() {
     );
     assert_eq!(fields(&banks.run("balance 700").done(), "currency balance_text"), format!("JPY {most}"));
 
-    let fence = banks.run("fence raise 201 --key holder.key").done()["fence"].as_u64().unwrap();
+    let raised = banks.run("fence raise 201 --key holder.key").done();
+    let fence: u64 = raised["fence"].as_str().unwrap().parse().unwrap();
     let pay = |fence| {
         banks.run(&format!(
             "transfer --from 700 --to 201 --amount 9 --key holder.key --name a --fence {fence}"

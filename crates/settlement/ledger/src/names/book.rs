@@ -2,7 +2,7 @@
 //! never changes, so such pages move to a [`Shelf`] and leave memory.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -52,6 +52,8 @@ pub struct Book {
     pub shelf: Option<Arc<dyn Shelf>>,
     /// For the proposal that is being executed.
     fetched: Fetched,
+    /// Set if that proposal has needed a record which the shelf could not give.
+    failure: OnceLock<Unreadable>,
     /// The number of the first page in memory.
     first: u64,
     pages: VecDeque<Arc<NamePage>>,
@@ -65,7 +67,7 @@ impl Book {
     pub fn new(end: BookEnd, open: NamePage) -> Self {
         let index = open.records_from(0).map(|(key, at)| (*key, (end.closed_pages, at as u32))).collect();
         let (fetched, pages) = (Fetched::default(), [Arc::new(open)].into());
-        Self { shelf: None, fetched, first: end.closed_pages, pages, index, end }
+        Self { shelf: None, fetched, failure: OnceLock::new(), first: end.closed_pages, pages, index, end }
     }
 
     /// Goes on with an earlier version's book, of which these are the `pages` from number `first` on.
@@ -79,18 +81,18 @@ impl Book {
     }
 
     pub fn shelved(&self) -> Shelved {
-        Shelved {
-            shelf: self.shelf.clone(),
-            pages: self.first,
-            unnoted_issuers: Arc::default(),
-            has_lineages: false,
-        }
+        Shelved { shelf: self.shelf.clone(), pages: self.first, unnoted_issuers: Arc::default() }
     }
 
     /// Must come before each execution.
     pub fn supply(&mut self, fetched: Fetched) {
         assert_eq!(fetched.pages, self.first, "a commit has come between the fetch and the execution");
-        self.fetched = fetched;
+        (self.fetched, self.failure) = (fetched, OnceLock::new());
+    }
+
+    /// Must come after each execution, which is void if this fails.
+    pub fn check_reads(&self) -> Result<(), Unreadable> {
+        self.failure.get().copied().map_or(Ok(()), Err)
     }
 
     /// Looks into the open block, for a name of the batches that have been fetched for.
@@ -101,9 +103,13 @@ impl Book {
         }
     }
 
-    /// As [`Self::find`], for a key that has not been fetched. It may wait for the disk.
-    pub fn find_anywhere(&self, key: Key) -> Result<Option<BookRecord>, Unreadable> {
-        self.find(&key).map_or_else(|| self.shelved().find_one(key), |record| Ok(Some(record)))
+    /// As [`Self::find`], for a key that has not been fetched. It may wait for the disk. If that fails, it finds nothing, and
+    /// [`Self::check_reads`] fails.
+    pub fn find_anywhere(&self, key: Key) -> Option<BookRecord> {
+        self.find(&key).or_else(|| {
+            let found = self.shelved().find(vec![key]).map_err(|error| self.failure.set(error));
+            found.ok()?.pop().map(|(_, record)| record)
+        })
     }
 
     pub fn end(&self) -> BookEnd {

@@ -21,8 +21,6 @@ pub struct Shelved {
     pub(crate) pages: u64,
     /// Those of the ledger's charter. Only a fetch needs them.
     pub(crate) unnoted_issuers: Arc<[AccountId]>,
-    /// Whether the rules for [issuers from before version 4](super::lineage) apply.
-    pub(crate) has_lineages: bool,
 }
 
 /// Some batches, decoded, and what the shelf has under the keys that they need.
@@ -34,7 +32,8 @@ pub struct Fetched {
 }
 
 impl Shelved {
-    /// Makes every read that the execution of `batches` will need. A name's other records follow its first in the book,
+    /// Makes every read that the execution of `batches` will need, but those of a [lineage](super::lineage).
+    /// A name's other records follow its first in the book,
     /// so they are sought only if the shelf has that one.
     pub fn fetch(self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
         let windows = windows(batches);
@@ -56,9 +55,6 @@ impl Shelved {
                 keys.extend(claim_keys(content).chain(first_try_keys(content)));
                 keys.extend(unnoted_keys(content, &self.unnoted_issuers).map(|(_, key)| key));
                 stems.extend(issue_stems(content));
-                if self.has_lineages {
-                    super::lineage::probe(content, &|key| self.find_one(key))?;
-                }
                 names.push((label, job, actors));
             }
         }
@@ -81,10 +77,6 @@ impl Shelved {
             slot += 1;
         }
         Ok(Fetched { windows, pages: self.pages, records })
-    }
-
-    pub(super) fn find_one(&self, key: Key) -> Result<Option<BookRecord>, Unreadable> {
-        Ok(self.find(vec![key])?.pop().map(|(_, record)| record))
     }
 
     pub(super) fn find(&self, mut keys: Vec<Key>) -> Result<Vec<(Key, BookRecord)>, Unreadable> {

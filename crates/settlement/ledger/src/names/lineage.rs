@@ -4,7 +4,7 @@
 //! [list](Content::lists_former_issuers) the missing ones, and can change no supply until it has. A record of that time does not tell
 //! an issue from a transfer, so any success under the name counts.
 //!
-//! Which records these rules need depends on the state, so they cannot all be fetched ahead. They alone read the shelf during
+//! Which records these rules need depends on the state, so they cannot be fetched ahead. They alone read the shelf during
 //! an execution, and only for an issuer of a network that began before version 4.
 
 use std::collections::BTreeSet;
@@ -12,111 +12,75 @@ use std::collections::BTreeSet;
 use switchyard_types::*;
 
 use super::keys::{name_key, note_key};
-use super::{BookRecord, CutRecord, Unreadable};
+use super::{BookRecord, CutRecord};
 use crate::register::{Key, Stamp};
 use crate::state::State;
 
-struct Lineage {
-    /// The former issuers from before version 4, each with a height by which it had been replaced.
-    unnoted: Vec<(AccountId, Height)>,
-    /// The earliest known issuer, unless it is known to have been the first.
-    earliest: Option<AccountId>,
-}
-
-type Found = Result<Option<BookRecord>, Unreadable>;
-
-fn lineage(mut issuer: AccountId, find: &impl Fn(Key) -> Found) -> Result<Lineage, Unreadable> {
-    let (mut unnoted, mut replaced) = (Vec::new(), None);
-    loop {
-        let appointment = match find(note_key(Note::Appointment { issuer }))? {
-            Some(BookRecord::Cut(record)) => Some(record.cut),
-            _ => None,
-        };
-        unnoted.extend(
-            replaced.filter(|_| appointment.as_ref().is_none_or(is_listed)).map(|height| (issuer, height)),
-        );
-        match appointment {
-            Some(IncludedCut { scope: Scope::Account(before), height, .. }) => {
-                (issuer, replaced) = (before, Some(height))
-            }
-            last => return Ok(Lineage { unnoted, earliest: last.is_none().then_some(issuer) }),
-        }
-    }
-}
-
-/// Whether one of the `unnoted` issuers may have changed the supply in some try of the job `label`.
-fn has_used(
-    unnoted: &[(AccountId, Height)],
-    label: &str,
-    find: &impl Fn(Key) -> Found,
-) -> Result<bool, Unreadable> {
-    for &(former, replaced) in unnoted {
-        for label in labels_of_tries(label) {
-            if let Some(BookRecord::Cut(CutRecord { total, cut, .. })) =
-                find(name_key(Scope::Account(former), &label, 0))?
-                && cut.may_have_issued(total, replaced)
-            {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
-}
-
-/// Reads ahead what a shelf alone leads to, so that damage there is mended, and does not stop the execution.
-pub(super) fn probe(content: &Content, find: &impl Fn(Key) -> Found) -> Result<(), Unreadable> {
-    let Some(name) = &content.name else { return Ok(()) };
-    content
-        .action
-        .issuers()
-        .into_iter()
-        .try_for_each(|issuer| has_used(&lineage(issuer, find)?.unnoted, &name.label, find).map(drop))
-}
-
-const UNREADABLE: &str = "the book of names cannot be read where it lists the former issuers";
-
 impl State {
+    fn cut_anywhere(&self, key: Key) -> Option<CutRecord> {
+        match self.book.find_anywhere(key)? {
+            BookRecord::Cut(record) => Some(record),
+            _ => None,
+        }
+    }
+
     /// None unless `account` is a currency's issuer, and may have had predecessors before version 4.
-    fn lineage_of(&self, account: AccountId) -> Option<Lineage> {
+    fn lineage_of(&self, account: AccountId) -> Option<IssuerLineage> {
         let founding_accounts = self.charter.accounts_before_notes?;
-        let is_issuer = self.currencies.iter().any(|currency| currency.issuer == Some(account));
-        is_issuer.then(|| {
-            let found = lineage(account, &|key| self.book.find_anywhere(key)).expect(UNREADABLE);
-            Lineage { earliest: found.earliest.filter(|earliest| earliest.0 >= founding_accounts), ..found }
+        self.currencies.iter().any(|currency| currency.issuer == Some(account)).then(|| {
+            let mut lineage = IssuerLineage::new(account, founding_accounts);
+            while let Some(note) = lineage.wanted() {
+                lineage.take(self.cut_anywhere(note_key(note)).map(|record| record.cut));
+            }
+            lineage
         })
+    }
+
+    /// Whether this issuer may have changed the supply in some try of the job `label`.
+    fn has_used(&self, &(former, replaced): &(AccountId, Height), label: &str) -> bool {
+        labels_of_tries(label)
+            .filter_map(|label| self.cut_anywhere(name_key(Scope::Account(former), &label, 0)))
+            .any(|CutRecord { total, cut, .. }| cut.may_have_issued(total, replaced))
     }
 
     pub fn check_lineage(&self, content: &Content) -> Result<(), Fate> {
         let Some(name) = &content.name else { return Ok(()) };
-        for Lineage { unnoted, earliest } in
-            content.action.issuers().into_iter().filter_map(|issuer| self.lineage_of(issuer))
-        {
-            if has_used(&unnoted, &name.label, &|key| self.book.find_anywhere(key)).expect(UNREADABLE) {
+        for lineage in content.action.issuers().into_iter().filter_map(|issuer| self.lineage_of(issuer)) {
+            if lineage.unnoted.iter().any(|former| self.has_used(former, &name.label)) {
                 return Err(Fate::Overtaken);
             }
-            earliest.map_or(Ok(()), |_| Err(Fate::HistoryUnknown))?;
+            if lineage.lacks_list() {
+                return Err(Fate::HistoryUnknown);
+            }
         }
         Ok(())
     }
 
-    /// Notes the appointments that version 3 has not, if the submission at `index` lists them.
+    /// Notes the issuers that version 3 has not, if the submission at `index` lists them.
     pub fn note_former_issuers(&mut self, content: &Content, stamp: Stamp, index: u32) {
         let (true, Scope::Account(issuer)) = (content.lists_former_issuers(), content.scope()) else {
             return;
         };
-        let Some(Lineage { earliest: Some(mut later), .. }) = self.lineage_of(issuer) else { return };
+        let Some(lineage @ IssuerLineage { earliest: Some(earliest), .. }) = self.lineage_of(issuer) else {
+            return;
+        };
         let currency_of = |account| self.accounts.holder(account).map(|holder| holder.currency);
-        let (currency, first) = (currency_of(issuer), self.charter.accounts_before_notes.unwrap_or_default());
-        let may_have_issued =
-            |account: &AccountId| (first..later.0).contains(&account.0) && currency_of(*account) == currency;
-        let listed =
-            BTreeSet::from_iter(content.lines().map(|line| line.transfer.to).filter(may_have_issued));
-        let founder =
-            self.charter.unnoted_issuers.iter().copied().find(|founder| currency_of(*founder) == currency);
-        for before in listed.into_iter().rev().map(Some).chain([founder]) {
-            let scope = before.map_or(Note::SCOPE, Scope::Account);
-            self.take_note(Note::Appointment { issuer: later }, scope, stamp, [(index, Outcome::ZeroAmount)]);
-            later = before.unwrap_or(later);
+        let listed = content.lines().map(|line| line.transfer.to).filter(|its| lineage.may_list(*its));
+        let founders = self.charter.unnoted_issuers.iter().copied().filter(|_| lineage.lacks_list());
+        let new = BTreeSet::from_iter(
+            listed.chain(founders).filter(|its| currency_of(*its) == currency_of(issuer)),
+        );
+        if lineage.slots as usize + new.len() > FORMER_ISSUERS_MAX {
+            return;
+        }
+        let nobody = (new.is_empty() && lineage.lacks_list()).then_some(Note::SCOPE);
+        for (slot, scope) in (lineage.slots..).zip(new.into_iter().map(Scope::Account).chain(nobody)) {
+            self.take_note(
+                Note::FormerIssuer { earliest, slot },
+                scope,
+                stamp,
+                [(index, Outcome::ZeroAmount)],
+            );
         }
     }
 }

@@ -90,7 +90,7 @@ pub fn switch(protocol: &str, height: u64) -> Switch {
 
 /// The closed pages of names, and the number of each key's page.
 #[derive(Default)]
-struct Pages(Mutex<Vec<Arc<NamePage>>>, Mutex<HashMap<NameKey, usize>>);
+pub struct Pages(Mutex<Vec<Arc<NamePage>>>, Mutex<HashMap<NameKey, usize>>);
 
 impl Pages {
     fn take_from(&self, ledger: &Ledger) {
@@ -120,7 +120,7 @@ impl Shelf for Pages {
 pub struct Chain {
     pub genesis: Genesis,
     pub ledger: Ledger,
-    shelf: Arc<Pages>,
+    pub shelf: Arc<Pages>,
     pub now: Timestamp,
     pub committed: Anchor,
     /// Dropping the newest makes the next proposal a rival of theirs.

@@ -9,7 +9,7 @@ use switchyard_types::*;
 use crate::chain::*;
 use crate::keys::{new_key, rekey};
 use crate::names::restart;
-use crate::version_4::shelve;
+use crate::version_4::{activate_version, shelve};
 
 /// Accounts 1 and 17 share their key, and account 4 has one of its own.
 fn in_both<T>(story: impl Fn(&mut Chain) -> T) -> [T; 2] {
@@ -123,4 +123,51 @@ fn a_key_that_a_loss_brings_back_revives_nothing_and_can_be_replaced_again() {
     chain.accept_loss(20);
     assert_eq!((chain.account(1).key, chain.fate(&in_flight)), (key(1), Fate::OtherGeneration));
     assert_eq!([new_key(1), key(1)].map(|key| rekey(&mut chain, 1, key)), [Settled, WeakKey]);
+}
+
+/// The memos of the first generation are still there. A restart raises the bounds that spare the look-up of those memos.
+#[test]
+fn a_key_that_is_given_again_after_a_recovery_pays_whether_or_not_the_validator_has_restarted() {
+    let fates = [false, true].map(|restarts| {
+        let mut chain = Chain::new(20);
+        assert_eq!([new_key(1), key(1)].map(|key| rekey(&mut chain, 1, key)), [Settled; 2]);
+        chain.wait(Duration::from_secs(20));
+        rekey(&mut chain, 1, new_key(2));
+        chain.accept_loss(20);
+        assert_eq!(rekey(&mut chain, 1, key(1)), Settled);
+        if restarts {
+            restart(&mut chain);
+        }
+        let payment = chain.pay(1, 2, 5);
+        (chain.ledger.junk_fate(&payment), chain.fate(&payment))
+    });
+    assert_eq!(fates, [(None, Included); 2], "two validators differ");
+}
+
+/// The fate of a payment that a stale service signs behind its fence, a second before or after the key is back.
+fn after_a_replacement_in_version_4(is_signed_before: bool) -> Fate {
+    let mut chain = Chain::of(Genesis { version: 4, ..genesis(20) });
+    raise(&mut chain, 17);
+    rekey(&mut chain, 1, new_key(1));
+    activate_version(&mut chain, FormatVersion::V5);
+    chain.wait(Duration::from_secs(3600));
+    let earlier = chain.pay(1, 2, 5);
+    chain.wait(Duration::from_secs(1));
+    rekey(&mut chain, 1, key(1));
+    chain.wait(Duration::from_secs(1));
+    let mut stale = if is_signed_before { earlier } else { chain.pay(1, 2, 5) };
+    stale.content.terms.fence = Some(7);
+    chain.fate(&stale)
+}
+
+#[test]
+fn a_shared_key_that_was_replaced_before_version_5_revives_nothing_behind_its_fence() {
+    assert_eq!(after_a_replacement_in_version_4(true), Fenced);
+}
+
+/// A known issue: version 4 has not noted which keys an account has had, so this looks like a move to a running service's key.
+#[test]
+#[should_panic(expected = "the stale service pays again")]
+fn a_shared_key_that_was_replaced_before_version_5_lets_no_stale_service_sign_anew() {
+    assert_ne!(after_a_replacement_in_version_4(false), Included, "the stale service pays again");
 }

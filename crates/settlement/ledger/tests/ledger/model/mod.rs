@@ -414,9 +414,11 @@ impl Model {
         let is_own =
             |change: &&KeyChange| actors.iter().any(|(actor, _)| *actor == Scope::Account(change.id));
         let own = Vec::from_iter(self.key_changes.iter().filter(is_own));
-        let was_lost =
-            |id| own.iter().any(|its| (its.id, its.old) == (id, *key) && born <= its.time + 5 * SECOND);
-        own.iter().any(|its| its.is_return && its.new == *key && (born < its.time || was_lost(its.id)))
+        let was_lost = |back: &KeyChange| {
+            let last = own.iter().rfind(|its| (its.id, its.old) == (back.id, *key));
+            last.is_some_and(|its| its.time <= back.time && born <= its.time + 5 * SECOND)
+        };
+        own.iter().any(|its| its.is_return && its.new == *key && (born < its.time || was_lost(its)))
     }
 
     fn is_spent(&self, key: PublicKey) -> bool {
@@ -432,6 +434,7 @@ impl Model {
         if self.is_spent(key) || is_return && self.bank.fence_of(key) > 0 {
             return Err(Outcome::WeakKey);
         }
+        let is_return = is_return || self.bank.fence_of(key) > 0;
         *self.bank.account(id) = Account { key, fence: self.bank.fence_of(key), ..before };
         if self.epoch.version >= FormatVersion::V5 && key != before.key {
             self.key_changes.push(KeyChange { id, old: before.key, new: key, is_return, generation, time });
