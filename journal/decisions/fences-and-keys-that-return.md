@@ -46,3 +46,5 @@ account's number. The notes go by generation, because the block of a loss gives 
 
 The ledger knows nothing of keys that were replaced before version 5. Such a key can still return if its fence was never raised, or if other accounts share it. In the second case an adapter that has run since
 before the replacement can sign with it, which matters only beside a standby that knows none of those other accounts.
+
+[A later check](../checks/version-5-for-payers.md) narrowed that case and listed the rest as a known issue. It also made a fence a string in JSON before a loss too.

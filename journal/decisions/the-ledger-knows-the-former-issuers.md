@@ -25,6 +25,8 @@ An issuer with such a past takes one more step. It loses the names of its old pr
 These are the only rules that read the shelf during an execution, because the records that they need depend on the state. Fetching them ahead would have needed a list that is valid for a replay's later steps too. The fetch reads as much
 as the shelf alone leads to, so that damage is usually mended. Damage elsewhere on that path stops the validator.
 
+[A later check](../checks/version-5-for-payers.md) changed both: a further list now adds to the first, and damage is always mended.
+
 The library keeps its search for networks that have not activated version 5. It also still finishes jobs from before 0.7.0, since refusing them would end no bug.
 
 ## Linked groups from before version 4

@@ -26,3 +26,10 @@ invited a new name for a job that had been paid: the `conflict` of a rerun under
 
 Old releases dropped some names. If no disk, block or list holds one, the state is the same as if it had never been used, and a new name must pay. The avoidable part is that nobody should find out by paying twice. The ledger answers `history_unknown`
 until the members have accepted the gap by a motion, and a test shows that.
+
+## Check
+
+A model that did not write these proofs has checked them against the ledger's rules and the tests. Each pair of histories gives the ledger the same signed bytes and the same state, and needs opposite answers, so all three hold.
+
+The first proof rests on a name's being free for strangers. Names that were unique in the whole network would refuse the second file, but anybody could then block a payment, and programs of 0.8.0 would stop.
+The third is the case of a record of which no copy survives, and not that of a second name. Its avoidable part is fixed, since nothing pays until the members have accepted the gap.

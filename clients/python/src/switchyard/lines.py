@@ -46,7 +46,9 @@ class Hold(Line):
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Accept(Line):
-    """The payee takes `amount` out of the `held` amount, and frees the rest."""
+    """The payee takes `amount` out of the `held` amount, and frees the rest.
+
+    Like a `Reject`, it must repeat the hold's `tag`, `digest` and `is_return`, or it is `unknown_hold`."""
 
     hold: bytes
     held: int

@@ -291,7 +291,14 @@ fn an_accept_that_another_has_overtaken_gives_the_height_of_the_end_although_tha
     let late = folder.spawn(&accept("late.key"));
     let mut opening = std::fs::File::options();
     opening.write(true).custom_flags(rustix::fs::OFlags::NONBLOCK.bits() as i32);
-    let mut pipe = crate::fixture::eventually(|| opening.open(folder.path("late.key")).ok());
+    let deadline = Instant::now() + PATIENCE;
+    let mut pipe = loop {
+        match opening.open(folder.path("late.key")) {
+            Ok(pipe) => break pipe,
+            Err(error) => assert!(Instant::now() < deadline, "the key is never read: {error}"),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    };
     let ended = folder.run(&accept("payee.key")).done()["ended_height"].take();
     prune(folder);
     pipe.write_all(folder.read("payee.key").as_bytes()).unwrap();

@@ -86,7 +86,7 @@ impl State {
         self.push_key_memo(key_change_key(KeyChange::Lost, account, &old), stamp);
         let has_had = self.has_had(account, new);
         // Version 4 noted no keys, so one that a service fences may be returning although the book does not say so.
-        if has_had || self.has_raised_fence(&new) {
+        if has_had || self.charter.has_unnoted_keys && self.has_raised_fence(&new) {
             self.push_key_memo(key_change_key(KeyChange::Regained, account, &new), stamp);
             self.key_change_bounds.raise(account, stamp.time);
         }

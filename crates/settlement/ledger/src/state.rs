@@ -33,6 +33,8 @@ pub struct Charter {
     pub unnoted_issuers: Arc<[AccountId]>,
     /// How many accounts such a network was founded with.
     pub accounts_before_notes: Option<u32>,
+    /// Whether the network began before version 5, which first noted the keys that accounts gave up.
+    pub has_unnoted_keys: bool,
     pub capacity: Capacity,
 }
 
@@ -43,6 +45,7 @@ impl Charter {
             unnoted_issuers: unnoted.filter_map(|currency| currency.issuer).collect(),
             accounts_before_notes: (genesis.format_version() < FormatVersion::V4)
                 .then(|| genesis.account_count()),
+            has_unnoted_keys: genesis.format_version() < FormatVersion::V5,
             network: genesis.id(),
             founders: genesis.members.clone(),
             currencies: genesis.currencies.clone(),

@@ -439,7 +439,6 @@ impl Model {
         if self.is_spent(key) || is_return && self.bank.fence_of(key) > 0 {
             return Err(Outcome::WeakKey);
         }
-        let is_return = is_return || self.bank.fence_of(key) > 0;
         *self.bank.account(id) = Account { key, fence: self.bank.fence_of(key), ..before };
         if self.epoch.version >= FormatVersion::V5 && key != before.key {
             self.key_changes.push(KeyChange { id, old: before.key, new: key, is_return, generation, time });
