@@ -31,7 +31,7 @@ One submission that issues in two currencies under two new issuers is refused, a
 
 ## Speed and size
 
-SPEED
+Speed: see below.
 
 The limit of 24 million holds was not reached on processes. A proposal releases at most 512 whatever the backlog, which is 68 KB with labels, and a snapshot's pieces keep their size. Labels add up to 2.6 GB to the ledger's memory. A whole
 window of releases is 279 MB where it was 101 MB, and a mender or an observer may hold that much for one commit.
