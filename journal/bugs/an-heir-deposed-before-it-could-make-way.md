@@ -11,4 +11,7 @@ Deadlines, absence and the backstop are untouched.
 **What it did not cure.** We ran the scenario on seeds 0 to 12. Seed 0, which is the test's, now has three heirs and no change of view. The other twelve have the same counts as before, and two of them fail.
 Seed 1 changes its leader seven times. Seed 2 changes the view when a panel stalls just as the lead passes on, which is the known issue of needless view changes among starved machines.
 
+**What liars gain.** A model that did not write the fix read it, and ran no attack. Up to 64 validators or so, a badly placed heir now leads for about 1.5 s where it led for 0.7 s. A well-placed accomplice renews that, as it renewed the shorter time.
+So liars can raise the share of time in which the leader is badly placed. Every deadline and the backstop still bind that leader, so the bound on delay is the same.
+
 **Not chosen.** A shorter term for heirs would do too, but each heir is sent all waiting batches again.

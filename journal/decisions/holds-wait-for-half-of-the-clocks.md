@@ -37,5 +37,9 @@ Refusing all holds until the clocks have caught up would avoid that, but would b
 
 The avoidable part is fixed: no hold is placed while only a minority speaks for the time, and the libraries count a deadline from the newest block if that is ahead of their clock.
 
+**Checked by a model that did not write it.** The argument is sound, as a conflict between promises: S2, O9 and a deadline by the true time cannot all hold. Refusing only the holds that would be cut short does not escape it, since
+those refusals outlast the wrong clocks too. The case is one of the assumptions that the design of version 5 began with. The commands and the adapter do count from the newest block that they know. A program that writes its own deadline can take `network_time`.
+The rules themselves had [two holes](../checks/clocks-and-catching-up.md), which are closed.
+
 ## Tests
 The simulator's `deadlines.rs` and `clock_waits.rs`, and `an_accept_is_busy_while_most_running_clocks_are_slow` on real processes.

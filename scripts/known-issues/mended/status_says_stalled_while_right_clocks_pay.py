@@ -1,10 +1,13 @@
-"""With two of seven validators down, three clocks fast and a hold open, `status` says stalled although transfers settle.
+"""With two of seven validators down, three clocks fast and a hold open, transfers settle. So neither `status`
+nor `/readyz` says stalled.
 
 CONTROL=1 leaves the clocks right."""
 
 import time
+from types import SimpleNamespace
 
 from net import CONTROL, Net, expect, need
+from observed import is_ready
 from wall_clocks import HOUR, Machines
 
 with Net(7, "--accounts", 100, port=7400) as net:
@@ -20,4 +23,11 @@ with Net(7, "--accounts", 100, port=7400) as net:
     state = net.ask("status")["state"]
     need(net.pay("--timeout", 20)["exit"] == 0, "no transfer settles")
     expect(state != "stalled", "`status` says stalled, but a transfer has settled")
+    for v in range(5):
+        deadline, validator = time.time() + 10, SimpleNamespace(http=f"http://127.0.0.1:{7402 + 3 * v}")
+        while not is_ready(validator):
+            expect(time.time() < deadline, f"validator {v} is unready, but a transfer has settled")
+            time.sleep(0.2)
+    warnings = str(net.ask("status"))
+    expect(CONTROL or "accepts or joins wait" in warnings, f"no warning names the wait: {warnings}")
     print(state)

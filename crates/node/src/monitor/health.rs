@@ -8,7 +8,7 @@
 //! - A change to the validator's files is not in force.
 //! - A peer cannot be reached, or UDP does not reach it, or two processes hold its key.
 //! - The validator's release lacks a pending protocol or version, or old names are not imported yet.
-//! - Block time is behind or ahead of the validators' clocks.
+//! - Block time is behind or ahead of the validators' clocks, or holds wait for those to agree.
 
 use std::time::Duration;
 
@@ -149,7 +149,10 @@ impl Snapshot {
             "the newest block is dated ahead of the clocks, so block time runs slowly until they catch up"
                 .into()
         });
-        clones.chain(switch).chain(version).chain(held).chain(ahead).chain(failures).chain(without_udp)
+        let holds = (self.engine.holds_await_clocks)
+            .then(|| "too few validators' clocks agree, so new holds, accepts or joins wait".into());
+        let clocks = [held, ahead, holds].into_iter().flatten();
+        clones.chain(switch).chain(version).chain(clocks).chain(failures).chain(without_udp)
     }
 }
 
@@ -190,7 +193,8 @@ fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
             engine.height, engine.network_height
         ));
     }
-    if engine.awaits_clocks {
+    // Otherwise payers with the earlier time are served, and the wait of the others is a warning.
+    if engine.awaits_clocks && engine.doubts_time {
         reasons.push(format!("stalled: {CLOCKS_ADVICE}"));
     }
     let waiting = Duration::from_micros(engine.waiting_us);

@@ -195,6 +195,9 @@ impl Core {
             self.recovery.look_for_refused_rejoin(step);
             self.epoch.last_proposer = Some(step.proposal.proposer);
         }
+        for header in commit.headers().filter(|header| header.height < self.chain.tip.height) {
+            self.peers.clock.note_earlier_block(self.now, header);
+        }
         self.peers.clock.note_block(self.now, &self.chain.tip);
         self.work_stirred = true;
         if commit.epoch == self.epoch_number() { self.move_anchor() } else { self.start_epoch(commit) }

@@ -119,8 +119,17 @@ impl Core {
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
         core.chain.restore_sealed(saved.sealed);
         core.peers.clock.note_block(now, &core.chain.tip);
-        saved.ending.sure_time.into_iter().for_each(|time| core.peers.clock.restore(now, time));
+        let unknown = core.may_have_missed_leap(&saved.high_water).then_some(Timestamp(0));
+        unknown.or(saved.ending.sure_time).into_iter().for_each(|time| core.peers.clock.restore(now, time));
         core
+    }
+
+    /// Only a vote saves the time from which deadlines count, so blocks beyond the last seal may hold a leap that the disk does
+    /// not tell of. Byzantine voters that saw it would refuse this validator's proposals. A crash epoch's leader decides alone.
+    fn may_have_missed_leap(&self, high_water: &HighWater) -> bool {
+        let tip = self.chain.tree.anchor.sequence;
+        self.chain.epochs.current().model == FaultModel::Crash
+            && !high_water.iter().any(|Statement { slot, .. }| slot.kind == SEAL && slot.sequence >= tip)
     }
 
     /// Writes a checkpoint if one is needed, and only then asks `module` for its part.

@@ -17,13 +17,14 @@ pub struct Bounds {
 impl Bounds {
     pub const NONE: Self = Self { earliest: i64::MIN, latest: i64::MAX };
 
-    /// Takes a majority's clocks. An old bound gives way as far as the `trusted` time, so that neither drift nor a spell in
-    /// which all were wrong lasts in it.
+    /// Takes a majority's clocks. An old bound gives way as far as the `trusted` time, and as half of the clocks now
+    /// refute it. So neither drift nor a spell in which all were wrong lasts in it.
     pub fn update(&mut self, committee: Committee, readings: &[Reading], trusted: i64) {
         let half = committee.size().div_ceil(2);
         let wall =
             |rank| ranked(readings.iter().map(|reading| reading.wall), rank).expect("there is a majority");
-        self.earliest = self.earliest.min(trusted).max(wall(readings.len() + 1 - half));
-        self.latest = self.latest.max(trusted).min(wall(half));
+        let (earliest, latest) = (wall(readings.len() + 1 - half), wall(half));
+        self.earliest = self.earliest.min(trusted).min(latest).max(earliest);
+        self.latest = self.latest.max(trusted).max(earliest).min(latest);
     }
 }

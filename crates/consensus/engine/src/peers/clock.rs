@@ -436,6 +436,11 @@ impl Clock {
         };
     }
 
+    /// Takes a block that comes together with later ones. It may have set a deadline before they leapt.
+    pub fn note_earlier_block(&mut self, now: Time, header: &Header) {
+        self.deadlines.note_block(header.due(), offset_us(header.time, now));
+    }
+
     pub fn note_block(&mut self, now: Time, newest: &Header) {
         let (time, shown) = (newest.time, offset_us(newest.time, now));
         if self.is_known() && self.deadlines.is_empty() {

@@ -2,8 +2,8 @@
 
 use switchyard_engine::wire::Message;
 
-use crate::clocks::{HOUR_US, restart};
-use crate::deadlines::{come_back_with, go_down_for_ten_minutes, place_hold, send};
+use crate::clocks::{HOUR_US, restart, submit_dated};
+use crate::deadlines::{come_back_with, follow_a_fast_minority, go_down_for_ten_minutes, place_hold, send, send_line};
 use crate::fixture::*;
 
 fn offer_hold(cluster: &mut Cluster) -> Submission {
@@ -143,4 +143,120 @@ fn a_leader_of_the_last_release_is_not_refused_for_a_hold() {
     assert!(cluster.status(0).unwrap().holds_await_clocks);
     place_hold(&mut cluster, seconds(600));
     all_settle(&mut cluster, &running[..3]);
+}
+
+#[test]
+fn a_join_is_busy_while_most_running_clocks_are_wrong_and_payments_settle() {
+    for skew in [-600, 600] {
+        on_every_protocol(7, |cluster| {
+            go_down_for_ten_minutes(cluster);
+            let running = come_back_with(cluster, &[skew, skew, skew, 0, 0]);
+            cluster.run_for(seconds(20));
+            let time = cluster.status(2).unwrap().wall_time;
+            let parties = [(2, -1), (3, 1)].map(|(account, net)| Party { account: AccountId(account), net });
+            let deal = Deal { nonce: [0; 16], until: time + seconds(120), parties: parties.into() };
+            let own = Transfer { from: AccountId(2), to: AccountId(2), amount: 1, reference: String::new() };
+            let line = Line::new(Operation::Join(deal.into()), own);
+            let join = send_line(cluster, time, line.clone());
+            let payment = send(cluster, time, Operation::Pay);
+            cluster.expect("it is paid", SOON, |cluster| cluster.is_final(&payment));
+            assert!(cluster.take_refusal(&join) && !cluster.is_final(&join), "the join is not busy");
+
+            running.iter().for_each(|&machine| cluster.skew_clock(machine, skew * 1_000_000));
+            cluster.expect("the wait ends", SOON, |cluster| {
+                running.iter().all(|&machine| !cluster.status(machine).unwrap().holds_await_clocks)
+            });
+            let join = send_line(cluster, cluster.status(2).unwrap().wall_time, line);
+            cluster.expect("it joins", SOON, |cluster| cluster.is_final(&join));
+        });
+    }
+}
+
+/// Its proposal is over 10 s old before it has a certificate.
+#[test]
+fn an_accept_on_slow_disks_deposes_no_leader() {
+    for protocol in ["panel", "pbft", "raft"] {
+        run(Setup { seed: seed(), ..lean(protocol, 4) }, |cluster| {
+            let accept = place_hold(cluster, seconds(3600));
+            (0..4).for_each(|machine| cluster.machines[machine].sync_time = seconds(5));
+            cluster.set_load(Some(seconds(2)));
+            cluster.run_for(seconds(60));
+            cluster.set_load(None);
+            cluster.settle(0, &[0, 1], seconds(150));
+            let before = cluster.status(0).unwrap().counters.view_changes;
+            let accept = send(cluster, cluster.true_wall_clock(), accept);
+            cluster.expect("it is accepted", seconds(150), |cluster| cluster.is_final(&accept));
+            assert_eq!(cluster.status(0).unwrap().counters.view_changes, before);
+        });
+    }
+}
+
+/// Block time is still held to the time that all had shown, since no payer has borne out the new one.
+#[test]
+fn no_hold_is_accepted_late_once_all_clocks_have_been_set() {
+    on_every_protocol(4, |cluster| {
+        let accept = place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        let running = come_back_with(cluster, &[-600; 4]);
+        cluster.run_for(seconds(20));
+        running.iter().for_each(|&machine| cluster.skew_clock(machine, 0));
+        cluster.run_for(seconds(2));
+        send(cluster, Timestamp(cluster.true_wall_clock().0 - 600_000_000), accept);
+        cluster.run_for(seconds(2));
+        all_settle(cluster, &running);
+        cluster.expect("the hold ends", SOON, |cluster| cluster.witness.books.held() == 0);
+        assert!(cluster.witness.books.has_seen(Outcome::Released), "the hold was accepted");
+    });
+}
+
+/// Machine 5 misses a hold and the leap after it. It `returns`, and leads while the fast clocks are most of those that run.
+fn lead_after_missing_a_leap(returns: fn(&mut Cluster)) {
+    for protocol in ["raft", "pbft"] {
+        run(Setup { seed: seed(), ..lean(protocol, 7) }, |cluster| {
+            cluster.kill(5);
+            place_hold(cluster, seconds(200));
+            let deadline = cluster.newest().due().unwrap();
+            follow_a_fast_minority(cluster, 25);
+            returns(cluster);
+            cluster.expect_voting(&[5], seconds(30));
+            cluster.kill(4);
+            while cluster.leader() != Some(5) {
+                assert!(cluster.true_wall_clock() + seconds(60) < deadline, "machine 5 has never led");
+                let leader = cluster.leader().unwrap_or(0);
+                cluster.pause(leader);
+                submit_dated(cluster, 25_000_000);
+                cluster.run_for(millis(1500));
+                cluster.resume(leader);
+                cluster.run_for(millis(500));
+            }
+            while cluster.true_wall_clock() + seconds(16) < deadline {
+                submit_dated(cluster, 25_000_000);
+                cluster.run_for(seconds(4));
+            }
+            assert_eq!(cluster.witness.books.held(), 1, "the hold has expired early");
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_has_missed_a_leap_cuts_no_hold_short() {
+    lead_after_missing_a_leap(|cluster| restart(cluster, &[5]));
+}
+
+#[test]
+fn nor_does_one_that_has_restarted_since_it_caught_up() {
+    lead_after_missing_a_leap(|cluster| {
+        restart(cluster, &[5]);
+        cluster.expect("it catches up", SOON, |cluster| cluster.height(5) == Some(cluster.newest().height));
+        cluster.run_for(millis(20));
+        restart(cluster, &[5]);
+    });
+}
+
+#[test]
+fn nor_does_one_on_a_new_disk() {
+    lead_after_missing_a_leap(|cluster| {
+        cluster.wipe_data(5);
+        restart(cluster, &[5]);
+    });
 }

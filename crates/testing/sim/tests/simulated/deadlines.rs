@@ -17,7 +17,11 @@ fn skew_all(cluster: &mut Cluster, skew_us: i64) {
 
 /// By a signer whose clock shows `time`.
 pub fn send(cluster: &mut Cluster, time: Timestamp, operation: Operation) -> Submission {
-    let line = Line::new(operation, Transfer { from: PAYER, to: PAYEE, amount: 1, reference: String::new() });
+    let transfer = Transfer { from: PAYER, to: PAYEE, amount: 1, reference: String::new() };
+    send_line(cluster, time, Line::new(operation, transfer))
+}
+
+pub fn send_line(cluster: &mut Cluster, time: Timestamp, line: Line) -> Submission {
     let (id, terms) = (SubmissionId::new(time, &cluster.dice.bytes()), cluster.epoch().config.terms());
     let key = cluster.account_key(line.as_ref().actor());
     let content = Content { id, terms, name: None, action: Action::Lines(vec![line]) };
@@ -258,7 +262,7 @@ fn nor_do_slow_clocks_that_the_newest_block_refutes() {
 }
 
 /// Three of seven start so many seconds fast beside two that are right, and a payer moves block time.
-fn follow_a_fast_minority(cluster: &mut Cluster, skew: i64) {
+pub fn follow_a_fast_minority(cluster: &mut Cluster, skew: i64) {
     come_back_with(cluster, &[skew, skew, skew, 0, 0]);
     cluster.run_for(seconds(3));
     submit_dated(cluster, skew * 1_000_000);
@@ -283,7 +287,7 @@ fn a_fast_minority_that_has_moved_block_time_before_cuts_no_later_hold_short() {
 /// The older deadline is far off when block time leaps, and the newer one then hides it.
 #[test]
 fn blocks_that_a_fast_minority_has_dated_cut_no_older_hold_short() {
-    run(Setup::new("panel", 7), |cluster| {
+    on_every_protocol(7, |cluster| {
         place_hold(cluster, seconds(120));
         let deadline = cluster.newest().due().unwrap();
         follow_a_fast_minority(cluster, 25);
@@ -334,7 +338,7 @@ fn a_fast_minority_cuts_short_no_hold_that_is_offered_while_it_dates_the_blocks(
 
 #[test]
 fn a_restart_remembers_that_a_fast_minority_has_dated_the_blocks() {
-    run(Setup::new("panel", 7), |cluster| {
+    on_every_protocol(7, |cluster| {
         place_hold(cluster, seconds(120));
         let deadline = cluster.newest().due().unwrap();
         follow_a_fast_minority(cluster, 25);
@@ -348,7 +352,7 @@ fn a_restart_remembers_that_a_fast_minority_has_dated_the_blocks() {
 /// The validators hear the same after a short outage, if the three are right and the other two are fast.
 #[test]
 fn slow_clocks_that_are_most_of_a_bare_quorum_let_no_hold_be_accepted_late() {
-    run(Setup::new("panel", 7), |cluster| {
+    on_every_protocol(7, |cluster| {
         let accept = place_hold(cluster, seconds(120));
         go_down_for_ten_minutes(cluster);
         come_back_with(cluster, &[-600, -600, -600, 0, 0]);
