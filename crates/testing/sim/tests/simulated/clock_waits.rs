@@ -3,7 +3,9 @@
 use switchyard_engine::wire::Message;
 
 use crate::clocks::{HOUR_US, restart, submit_dated};
-use crate::deadlines::{come_back_with, follow_a_fast_minority, go_down_for_ten_minutes, place_hold, send, send_line};
+use crate::deadlines::{
+    come_back_with, follow_a_fast_minority, go_down_for_ten_minutes, place_hold, send, send_line,
+};
 use crate::fixture::*;
 
 fn offer_hold(cluster: &mut Cluster) -> Submission {
