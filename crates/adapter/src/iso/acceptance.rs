@@ -1,13 +1,14 @@
 //! Whether a pacs.002 accepts a payment. That moves money for good, so all that the message says of the payment must agree.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
+use super::directory::Directory;
 use super::elements::{each_text, require_payable};
 use super::mention::{Mention, NOT_PROVIDED};
 use super::message::id;
 use super::terms::Heading;
 use super::xml::Element;
-use crate::problem::{Result, require};
+use crate::problem::{Kind, Result, require};
 
 pub fn accepts(status: &str) -> bool {
     matches!(status, "ACCP" | "ACTC" | "ACSP" | "ACSC" | "ACCC" | "ACWP")
@@ -27,19 +28,11 @@ pub fn judge(root: Element, elements: &[Element], answers: &mut [Mention]) {
         }
     }
     let of_all = [0, 1].map(|kind| groups.values().try_for_each(|its| its[kind].clone()));
-    // A payment without a UETR is known by its `TxId` at its payer.
-    let payment = |it: &Mention| match it.ids.uetr {
-        Some(uetr) => (Some(uetr), None),
-        None => (None, Some((it.ids.transaction.clone(), it.debtor_agent.clone(), it.receiver.clone()))),
-    };
-    let disputed = HashSet::<_>::from_iter(answers.iter().filter(|it| !accepts(&it.status)).map(payment));
     for (&one, answer) in elements.iter().zip(answers) {
         let terms = |heading: &Heading| {
             if !accepts(&answer.status) {
                 return Ok(heading.of_rejection());
             }
-            let is_clear = !disputed.contains(&payment(answer));
-            require!(is_clear, Malformed, "the message also gives this payment another TxSts");
             let (named, is_inherited) = (original_id(one.at("OrgnlGrpInf")?), one.text("TxSts")?.is_none());
             let kind = usize::from(is_inherited);
             if named.is_empty() {
@@ -56,6 +49,33 @@ pub fn judge(root: Element, elements: &[Element], answers: &mut [Mention]) {
             heading.of_acceptance(one)
         };
         answer.terms = heading.as_ref().map_err(Clone::clone).and_then(terms);
+    }
+}
+
+/// Refuses each acceptance whose payment another of the message's `answers` may mean without accepting it.
+pub fn refuse_disputed(answers: &mut [Mention], directory: &Directory) {
+    let banks = Vec::from_iter(answers.iter().map(|it| {
+        [&it.sender, &it.receiver, &it.debtor_agent]
+            .map(|name| directory.bank(name.as_ref()?).ok().map(|bank| &*bank.bic))
+    }));
+    // One answer may leave out a bank that the other gives, or have its agents the other way round.
+    let have_other_banks = |ours: [Option<&str>; 3], theirs: [Option<&str>; 3]| {
+        let differ = |(a, b): (&Option<_>, &Option<_>)| {
+            a.is_some() && b.is_some() && !theirs.contains(a) && !ours.contains(b)
+        };
+        ours.iter().zip(&theirs).any(differ)
+    };
+    let (accepting, others): (Vec<_>, Vec<_>) =
+        (0..answers.len()).partition(|place| accepts(&answers[*place].status));
+    for one in accepting {
+        let may_be_same = |&other: &usize| match [one, other].map(|place| &answers[place].ids) {
+            [a, b] if a.uetr.is_some() && b.uetr.is_some() => a.uetr == b.uetr,
+            [a, b] => a.transaction == b.transaction && !have_other_banks(banks[one], banks[other]),
+        };
+        if others.iter().any(may_be_same) {
+            answers[one].terms =
+                Err(Kind::Malformed.because("the message also gives this payment another TxSts"));
+        }
     }
 }
 

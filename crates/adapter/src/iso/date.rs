@@ -23,10 +23,7 @@ impl SettlementDate {
         let read = || {
             let (date, zone) = text.split_at_checked(10)?;
             let date: jiff::civil::Date = date.parse().ok()?;
-            let start = |zone: TimeZone| {
-                let moment = date.to_zoned(zone).map_or(jiff::Timestamp::MAX, |it| it.timestamp());
-                Timestamp(moment.as_microsecond().try_into().unwrap_or(0))
-            };
+            let start = |zone| moment(date.into(), zone);
             let fixed = |zone| start(TimeZone::fixed(zone));
             let own = zone_of(&format!("{date}T00:00:00{zone:.6}")).map(fixed);
             let start =
@@ -50,10 +47,17 @@ pub fn moments(name: &str, text: &str, creation: Option<Offset>) -> Result<[Time
             Some(own) => [TimeZone::fixed(own), TimeZone::fixed(own)],
             None => [creation.map_or_else(TimeZone::system, TimeZone::fixed), TimeZone::system()],
         };
-        let [a, b] = zones.map(|zone| local.to_zoned(zone).ok().map(|it| it.timestamp().as_microsecond()));
-        Some([a?.min(b?), a?.max(b?)].map(|micros| Timestamp(micros.try_into().unwrap_or(0))))
+        let [a, b] = zones.map(|zone| moment(local, zone));
+        Some([a.min(b), a.max(b)])
     };
     read().ok_or_else(|| Kind::BadDate.because(format!("{name} is not a time, or has no date")))
+}
+
+/// Banks write the last day of the year 9999 for "never", which is beyond the library's range.
+fn moment(local: jiff::civil::DateTime, zone: TimeZone) -> Timestamp {
+    let beyond = if local.year() > 0 { jiff::Timestamp::MAX } else { jiff::Timestamp::MIN };
+    let moment = local.to_zoned(zone).map_or(beyond, |it| it.timestamp());
+    Timestamp(moment.as_microsecond().try_into().unwrap_or(0))
 }
 
 pub fn zone_of(date_and_time: &str) -> Option<Offset> {

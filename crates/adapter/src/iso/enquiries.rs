@@ -152,7 +152,7 @@ impl Adapter {
         }
         for identity in identities.iter().filter(|_| may_be_sent && ids.uetr.is_some()) {
             for old in self.retired_payments(identity.key).await? {
-                has_unclaimed |= !old.is_rejected() && self.iso.is_banks(&old.first);
+                has_unclaimed |= !old.is_rejected() && self.iso.may_be_banks(&old.first);
             }
         }
         let advice = "a payment has this UETR or TxId, and the adapter cannot tell whether it is your bank's. See your statements";
@@ -207,7 +207,7 @@ impl Adapter {
                 if self.acts_for(caller, party).await? {
                     own.push(evidence);
                 } else if counts && party.present.is_none() {
-                    lines.has_unclaimed |= side == 1 || self.iso.is_banks(&evidence.booked);
+                    lines.has_unclaimed |= side == 1 || self.iso.may_be_banks(&evidence.booked);
                 }
             }
         }

@@ -90,7 +90,7 @@ impl Adapter {
         if instruction.envelope() != message {
             self.iso.for_peers.require_faithful(&instruction).await?;
         }
-        let filed = self.file(proved, &instruction, digest).await;
+        let filed = self.file(proved, &instruction, digest, &salt).await;
         if let Some((problem, hold)) = filed.as_ref().err().zip(KnownHold::placed_by(booked))
             && problem.kind.is_refusal()
         {
@@ -99,7 +99,13 @@ impl Adapter {
         filed
     }
 
-    async fn file(&self, proved: &Proved, instruction: &Instruction, digest: Digest) -> Result<()> {
+    async fn file(
+        &self,
+        proved: &Proved,
+        instruction: &Instruction,
+        digest: Digest,
+        salt: &[u8; 32],
+    ) -> Result<()> {
         let booked = &proved.booked;
         let (payee, tag) = (booked.line.transfer.to, Tag(booked.line.detail.tag.unwrap_or_default()));
         let _claim = self.claims.take(Subject::Delivery(tag)).await?;
@@ -132,7 +138,13 @@ impl Adapter {
             let is_first = |other: &Booked| {
                 filed.contains(other) || (other.height, other.index) < (booked.height, booked.index)
             };
-            let is_changed = filed.iter().any(|other| is_rival(other) && !is_same(&other.line, &booked.line));
+            // The first hold has the message's other digest if version 5 has come in between.
+            let is_unchanged = |Booked { line, .. }: &Booked| {
+                let mut again = booked.line.clone();
+                again.detail.digest = instruction.digest_in(&line.detail, salt);
+                again.detail.digest.is_some() && is_same(line, &again)
+            };
+            let is_changed = filed.iter().any(|other| is_rival(other) && !is_unchanged(other));
             require!(
                 !is_changed && !standing.iter().any(|other| is_rival(other) && is_first(other)),
                 Conflict,

@@ -52,6 +52,7 @@ impl About {
             ("pacs004", Self::Return),
             ("pacs", Self::Unclear),
             ("camt", Self::Unclear),
+            ("pain008", Self::Unclear),
         ];
         kinds.into_iter().find(|(start, _)| name.contains(start)).map_or(Self::Unnamed, |(_, kind)| kind)
     }

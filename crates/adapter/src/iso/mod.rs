@@ -119,9 +119,10 @@ impl Iso {
         Mark { author, terms: [0; 32], lacks_uetr: false, is_whole: false }.has_terms_of(booked.id).is_some()
     }
 
-    /// Whether a line that the member has sent is a bank's. A customer can give any tag and digest.
-    fn is_banks(&self, booked: &Booked) -> bool {
-        self.directory.knows(booked.line.transfer.from) || self.has_marked(booked)
+    /// Whether a line that the member has sent may be a bank's. A customer can give any tag and digest, but no program of ours
+    /// marks those. A mark counts under any salt, since the adapter that has made it may have had another.
+    fn may_be_banks(&self, booked: &Booked) -> bool {
+        self.directory.knows(booked.line.transfer.from) || mark::is_marked(&booked.id.0)
     }
 
     /// Whether the line's mark fits the group header of `instruction`. None if it has no mark under the adapter's salt.

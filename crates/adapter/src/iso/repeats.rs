@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use switchyard_types::limits::HOLD_LIFE_MAX;
-use switchyard_types::{Height, Operation};
+use switchyard_types::{AccountId, Height, Operation};
 
 use super::message::{Form, Ids, Instruction};
 use crate::books::booked::Booked;
@@ -191,9 +191,18 @@ impl Adapter {
         require!(!others.iter().any(is_surely_own), Conflict, "{TAKEN}");
         for other in others {
             let has_come = bank.has(other.first.line.transfer.to) && directory.knows(other.payer());
+            if other.is_rejected() {
+                continue;
+            }
+            // An adapter with a newer directory and another salt may have paid it. So may a customer who has forged a mark.
+            let is_unlisted = mark::is_marked(&other.first.id.0) && !directory.knows(other.payer());
             let may_be_own = directory.may_have_used(name, other.payer())
-                || self.iso.has_marked(&other.first) && !has_come;
-            if other.is_rejected() || !may_be_own {
+                || self.iso.has_marked(&other.first) && !has_come
+                || is_unlisted && self.has_key_of(other.payer()).await?;
+            if !may_be_own {
+                if is_unlisted {
+                    self.require_other_message(instruction, &other.first).await?;
+                }
                 continue;
             }
             let message = self.evidence_of_sent(other.first.clone()).await?.message;
@@ -214,6 +223,13 @@ impl Adapter {
             );
         }
         Ok(())
+    }
+
+    async fn has_key_of(&self, account: AccountId) -> Result<bool> {
+        match self.key_for(&Caller::of_all_accounts(), account).await {
+            Err(problem) if !problem.kind.is_refusal() => Err(problem),
+            key => Ok(key.is_ok()),
+        }
     }
 
     /// Whether a line of unknown origin may still have used up these `ids`. A bank may use a `TxId` again, but never a UETR.

@@ -14,6 +14,7 @@ use switchyard_types::{AccountId, encode};
 use tokio::spawn;
 use utoipa_axum::routes;
 
+use super::acceptance::refuse_disputed;
 use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
 use super::courier::{
     DELIVERY_PATH, DELIVERY_TYPE, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
@@ -75,11 +76,14 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
         Ok(body) => Bytes::from_owner(body),
         Err(problem) => return reject_whole(&Origin::default(), problem),
     };
-    let (origin, message) = match adapter.iso.for_callers.decode(body.clone(), Rules::Present).await {
+    let (origin, mut message) = match adapter.iso.for_callers.decode(body.clone(), Rules::Present).await {
         (origin, Ok(message)) => (origin, message),
         (origin, Err(problem)) => return refuse_message(&adapter, &caller, body, origin, problem).await,
     };
     drop(body);
+    if let Message::Answers(all) = &mut message {
+        refuse_disputed(all, &adapter.iso.directory);
+    }
     // Each has a task of its own, so that its message is delivered even if the caller hangs up.
     let (is_payment, are_answers) =
         (matches!(message, Message::Payments(_)), matches!(message, Message::Answers(_)));

@@ -42,7 +42,7 @@ impl<'a> Heading<'a> {
         let (header, envelope) =
             (root.at("GrpHdr")?, Element(root.0.map(application_header).transpose()?.flatten()));
         require_known_parts(root)?;
-        [envelope, header].into_iter().try_for_each(require_payable)?;
+        [envelope, header].into_iter().chain(root.all("OrgnlGrpInf")).try_for_each(require_payable)?;
         let creation = header.text("CreDtTm").ok().flatten().unwrap_or_default();
         let (zone, mut terms) = (zone_of(&creation), Terms::default());
         terms.is_test = envelope.text("BizSvc")?.is_some_and(|service| service.eq_ignore_ascii_case("TEST"));

@@ -1,6 +1,7 @@
 use switchyard_types::Timestamp;
 
-use super::acceptance::accepts;
+use super::acceptance::{accepts, refuse_disputed};
+use super::directory::Directory;
 use super::message::{Message, Origin, decode};
 use super::terms::Terms;
 use super::xml::{DECLARATION, Rules};
@@ -24,7 +25,8 @@ fn verdict(terms: &Result<Terms>) -> &'static str {
 fn verdicts(message: &str) -> Vec<&'static str> {
     match decode(message.as_bytes(), Rules::Present, &mut Origin::default()).unwrap() {
         Message::Payments(all) => all.iter().map(|one| verdict(&one.terms)).collect(),
-        Message::Answers(all) | Message::Enquiries(all) => {
+        Message::Answers(mut all) | Message::Enquiries(mut all) => {
+            refuse_disputed(&mut all, &Directory::default());
             all.iter().map(|one| if accepts(&one.status) { verdict(&one.terms) } else { "no" }).collect()
         }
     }
@@ -81,6 +83,7 @@ fn a_code_stops_a_payment_in_the_header_as_in_the_transaction() {
         ("IntrBkSttlmDate=2030-01-01", "AG03"),
         ("XpryDtTm=2027-01-04T09:29:59Z", "TM01"),
         ("XpryDtTm=2027-01-04T10:30:01+01:00", "pays"),
+        ("XpryDtTm=9999-12-31T23:59:59Z", "pays"),
         ("XpryDtTm=soon", "DT01"),
     ] {
         for place in ["</GrpHdr>", "</CdtTrfTxInf>"] {
@@ -156,6 +159,8 @@ fn only_a_credit_transfer_is_returned() {
         ("</TxInf>", "OrgnlGrpInf/OrgnlMsgNmId=pacs.009.001.08", "pays"),
         ("</TxInf>", "OrgnlGrpInf/OrgnlMsgNmId=pacs.003.001.08", "AG03"),
         ("<TxInf>", "OrgnlGrpInf/OrgnlMsgNmId=pacs.004.001.10", "AG03"),
+        ("</TxInf>", "OrgnlGrpInf/OrgnlMsgNmId=pain.008.001.02", "AG03"),
+        ("<TxInf>", "OrgnlGrpInf/OnlyIf=sunny", "AG03"),
         ("</TxInf>", "OrgnlTxRef/PmtMtd=DD", "AG03"),
         ("</GrpHdr>", "GrpRtr=false Authstn/Cd=AUTH", "pays"),
         ("</GrpHdr>", "GrpRtr=true", "AG03"),

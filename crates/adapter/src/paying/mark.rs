@@ -119,4 +119,23 @@ mod tests {
         assert_eq!([whole, id, plain].map(is_whole), [true, false, false]);
         assert_eq!(HashSet::<_>::from_iter((0..25).map(|bit| mark.id(time, 1 << bit))).len(), 25);
     }
+
+    /// A known issue: a line from before version 5 has only these 24 bits for the terms.
+    #[test]
+    #[should_panic(expected = "other terms pass for the same")]
+    fn no_other_terms_pass_for_those_of_an_id_from_before_version_5() {
+        let mark = |number: u32| Mark {
+            author: [1; 32],
+            terms: blake3::hash(&number.to_le_bytes()).into(),
+            lacks_uetr: true,
+            is_whole: false,
+        };
+        let mut seen = std::collections::HashMap::new();
+        for number in 0..20_000 {
+            let id = mark(number).id(Timestamp(1 << 50), 0);
+            if let Some(other) = seen.insert(id, number) {
+                assert_eq!(mark(other).has_terms_of(id), Some(false), "other terms pass for the same");
+            }
+        }
+    }
 }

@@ -204,3 +204,34 @@ fn a_standby_confirms_no_enquiry_with_another_transaction_id() {
         "it confirms another payment"
     );
 }
+
+#[test]
+fn an_answer_that_also_rejects_its_payment_accepts_nothing() {
+    with_banks(|[a, b, c]| {
+        let answers = |both: [(&str, String); 2]| {
+            let [first, second] = both.map(|(status, parts)| parts + &element("TxSts", status));
+            let message = pacs_002("", &["PARTS"]).replace("PARTS<TxSts></TxSts>", "PARTS");
+            send(b, &message.replace("PARTS", &format!("{first}</TxInfAndSts><TxInfAndSts>{second}")))
+        };
+        let ids = |id| element("TxId", id);
+        let to = |payer, id| original(&ids(id)) + &agents(B, payer);
+        let debtor = element("OrgnlTxRef", &agent("DbtrAgt", "AAAADEFFXXX"));
+        for (id, more, rejection) in [
+            ("1", String::new(), to(A, "1") + &debtor),
+            ("2", String::new(), original(&ids("2")) + &agents(A, B)),
+            ("3", uetr(1), to(A, "3")),
+        ] {
+            let paying = hold(a, b, pacs_008(A, B, &(ids(id) + &more)));
+            let acceptance = to(A, id) + &original(&more);
+            expect(&answers([("ACCP", acceptance.clone()), ("RJCT", rejection)]), "another TxSts");
+            send(b, &pacs_002("RJCT", &[&acceptance]));
+            expect(&paying.join().unwrap(), &rejected("MS03"));
+        }
+
+        let paying = [(a, A), (c, C)].map(|(payer, bic)| hold(payer, b, pacs_008(bic, B, &ids("4"))));
+        answers([("ACCP", to(A, "4")), ("RJCT", to(C, "4"))]);
+        let [first, second] = paying.map(|its| its.join().unwrap());
+        expect(&first, PAID);
+        expect(&second, &rejected("MS03"));
+    });
+}

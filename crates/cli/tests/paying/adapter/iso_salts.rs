@@ -64,3 +64,28 @@ fn no_salt_makes_a_settled_payment_look_rejected() {
         assert_eq!(balance(&net.folder, 1), OPENING + 1100);
     }
 }
+
+#[test]
+fn a_standby_with_another_salt_and_an_old_directory_neither_repeats_nor_denies_a_payment() {
+    let (net, mut banks, token) = (start_net_in(FormatVersion::NEWEST), Banks::new(), "t".repeat(32));
+    let (old, ids) = (banks.stated(), [uetr(1), element("TxId", "1")]);
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
+    let both = [start_with(&banks, &net.folder, "a", "first.key"), banks.start(&net.folder, 1, "b")];
+    ids.iter().for_each(|ids| expect(&send(&both[0], &pacs_009(A, B, ids)), PAID));
+    banks.directory = old;
+    let with_caller = |line: &str| {
+        net.folder.write("standby/token", &token);
+        net.folder.write("standby/adapter.toml", "[[callers]]\ntoken_file = 'token'\naccounts = '0'");
+        net.folder.command(line)
+    };
+    let adapter = banks.launch(with_caller, &net.folder, 0, "standby");
+    let standby = adapter.with("authorization", &format!("Bearer {token}"));
+    await_status(&standby, 200);
+    for ids in &ids {
+        expect(&send(&standby, &pacs_028(&[&original(ids), &agents(A, B)])), "unknown:");
+        for amount in ["5.00", "6.00"] {
+            expect(&send(&standby, &pacs_009(A, B, ids).replace("5.00", amount)), "<TxSts>PDNG<");
+        }
+    }
+    assert_eq!(balance(&net.folder, 1), OPENING + 1000);
+}
