@@ -101,9 +101,14 @@ impl Directory {
         self.bearers(name).iter().any(|bank| bank.history.has_had(account))
     }
 
-    /// Whether the entry for `name` itself gives it `account` for a line of this `time`.
+    /// Whether the entry for `name` itself gives it `account` for a line of this `time`. A clearing id that has been given up
+    /// stays that of its former banks until another lists it.
     pub fn gave(&self, name: &str, account: AccountId, time: Timestamp) -> bool {
-        self.named(name).take(1).chain(self.bank(name)).any(|bank| bank.history.had(account, time))
+        let had_it = |bank: &Bank| bank.history.had(account, time);
+        match self.bank(name) {
+            Ok(todays) => self.named(name).take(1).chain([todays]).any(had_it),
+            Err(_) => self.bearers(name).into_iter().any(had_it),
+        }
     }
 
     /// The banks that have or have had `account`.

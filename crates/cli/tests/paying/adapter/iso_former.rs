@@ -150,6 +150,23 @@ fn a_message_comes_after_its_payer_has_got_another_bic_account_and_address() {
     await_letter(&b, &mut "0".into(), &uetr(1));
 }
 
+#[test]
+fn a_message_comes_after_its_banks_have_given_up_their_clearing_ids() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let entries = [banks.entry(A, 0), banks.entry(B, 1)];
+    banks.directory =
+        format!("{}clearing_ids = ['0210']\n{}clearing_ids = ['0310']\n", entries[0], entries[1]);
+    let message =
+        by_clearing_id(&by_clearing_id(&pacs_009("0210", "0310", &element("TxId", "1")), "0210"), "0310");
+    expect(&send(&banks.start(&net.folder, 0, "a"), &message), "undelivered");
+    banks.directory = entries.concat();
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let reply = send(&a, &message);
+    expect(&reply, "This repeats");
+    assert!(!reply.contains("undelivered"), "the payee refuses the message");
+    await_letter(&b, &mut "0".into(), "0210");
+}
+
 fn missing(bank: &super::service::Http) -> Vec<serde_json::Value> {
     bank.get("/v1/iso20022/missing").json(200)["payments"].as_array().unwrap().clone()
 }
