@@ -18,3 +18,16 @@ the customers' names, or need keys whose loss is the same case.
 - The paying bank has a third copy. Sending it again delivers it, and pays nothing. A payment of 0.7.0 without a UETR is the exception, since
   [nothing shows its group header](what-a-digest-shows.md#the-group-header).
 - A pacs.008 needs no copy, since its money goes back unless the payee has read it.
+
+## A check by a model that did not write it
+
+The claim holds, and the case is one that may be moved here. The counting argument needs no assumption about the hash. The submission's id does not
+separate the two histories either, since its mark depends only on the account and the group header.
+
+The case does not always take two failures. While the payee's adapter is down, the payer's has the only copy. The paying bank has then been told
+`undelivered`, so it knows that its own copy is needed. A plain `ACSC` comes only once both adapters have synced theirs.
+
+The list above has two more exceptions. The bank's third copy is of no use to an adapter that has lost its salt together with its database, since nothing can then
+tie the message to the digest. It answers `PDNG`, and the guide now says to back the salt up. And a copy that 0.8.0 has stored still goes after six days.
+
+On real processes, two messages that a payee of 0.8.0 had refused were listed as missing, and came once it was upgraded.

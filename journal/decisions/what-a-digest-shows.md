@@ -17,6 +17,7 @@ therefore got `AM05`, and a bank that believes that pays again.
 
 The digest left the header's terms out, and the mark has only 24 bits for them. From version 5 on, the digest of a message without a UETR
 covers them. The version is the switch because adapters of 0.8.0 compute the old digest, and nothing else tells a payer that they are gone.
+One that is left [cannot take over](a-guarded-fence-shuts-out-old-adapters.md).
 A bit in the mark says which digest a line has, since a line can be signed before the activation and included after it.
 
 For a line from before version 5, the mark still decides. Answering `PDNG` there would remove the last chance of 1 in 16 million. But every

@@ -7,6 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use switchyard_api::Cause;
+use switchyard_types::limits::{GUARDED_FENCES, least_fence_step};
 use switchyard_types::*;
 
 use crate::{Client, Confirmation, Error, Keys};
@@ -90,10 +91,30 @@ impl Client {
         keys: &dyn Keys,
         account: AccountId,
     ) -> Result<(Fence, Confirmation), Error> {
+        self.raise_fence_beyond(0, keys, account).await
+    }
+
+    /// As [`Self::raise_fence`], but no program of release 0.8.0 can raise that fence again in version 5.
+    #[doc(hidden)]
+    pub async fn guard_fence(
+        &self,
+        keys: &dyn Keys,
+        account: AccountId,
+    ) -> Result<(Fence, Confirmation), Error> {
+        self.raise_fence_beyond(GUARDED_FENCES.start, keys, account).await
+    }
+
+    async fn raise_fence_beyond(
+        &self,
+        base: u64,
+        keys: &dyn Keys,
+        account: AccountId,
+    ) -> Result<(Fence, Confirmation), Error> {
         loop {
             let fence = self.account(account, None).await?.1.fence;
             let past @ (since, rank) = self.last_loss_and_rank();
-            let number = number_after(fence.max(self.id_time().0), rank, rand::random());
+            let floor = (fence + least_fence_step(fence)).max(base + self.id_time().0);
+            let number = number_after(floor, rank, rand::random());
             let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
             // The order signs the old number, so it is itself fenced off if another caller is first.
             let terms = Fence { since, number: fence }.impose(self.terms());
@@ -162,6 +183,14 @@ mod tests {
         let mut seen = numbers(0);
         assert!((0..12).flat_map(|earlier| numbers(1 + (earlier << 12))).all(|number| seen.insert(number)));
         assert!(numbers(0).iter().all(|number| *number > 1 << 50));
+    }
+
+    /// That release calls `number_after` with the fence itself.
+    #[test]
+    fn no_raise_of_release_0_8_0_passes_a_guarded_fence() {
+        for fence in (GUARDED_FENCES.start..).take(RANKS as usize) {
+            assert!(number_after(fence, RANKS - 1, CHOICES - 1) <= fence + least_fence_step(fence));
+        }
     }
 
     #[test]

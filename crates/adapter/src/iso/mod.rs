@@ -104,6 +104,10 @@ impl Iso {
         })
     }
 
+    pub fn has_banks(&self) -> bool {
+        !self.directory.is_empty()
+    }
+
     /// That of a message which `from` pays. It has the account, since anybody can copy an id into a submission of their own.
     fn mark(&self, instruction: &Instruction, from: AccountId, is_whole: bool) -> Mark {
         let lacks_uetr = instruction.ids.uetr.is_none();

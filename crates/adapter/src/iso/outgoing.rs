@@ -157,7 +157,7 @@ impl Adapter {
         unit: Unit,
         is_judged: &(dyn Fn() -> Result<bool> + Sync),
     ) -> Result<Paid> {
-        let (directory, is_version_5) = (&self.iso.directory, self.client.has_reached(FormatVersion::V5));
+        let (directory, is_version_5) = (&self.iso.directory, self.has_left_0_8_behind().await?);
         let accounts = instruction.accounts(directory)?;
         let (identity, original) = match instruction.form {
             Form::Return(_) => {

@@ -5,6 +5,7 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use switchyard_client::FeedBlock;
 use switchyard_types::{AccountId, Height};
+use tokio::time::Instant;
 
 use super::keys::KeyNumber;
 
@@ -13,6 +14,9 @@ pub type Fences = HashMap<KeyNumber, u64>;
 #[derive(Default)]
 pub struct Contest {
     pub has_had_tenure: bool,
+    /// Its first tenure has replaced a fence that an adapter of release 0.8.0 may hold, which has `noticed` that by this time.
+    pub may_follow_0_8: bool,
+    pub noticed: Option<Instant>,
     /// Its fences that have all stood together, and that it has not begun to raise again.
     held: Fences,
     /// Those that it has raised, and that no tenure has used.

@@ -12,9 +12,12 @@ use foldhash::HashMap;
 use futures_util::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use switchyard_client::{Error, Proofs};
-use switchyard_types::{AccountId, AccountOrder, Action, CurrencyId, Generation, Height, Terms};
+use switchyard_types::limits::GUARDED_FENCES;
+use switchyard_types::{
+    AccountId, AccountOrder, Action, CurrencyId, FormatVersion, Generation, Height, Terms,
+};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::contest::{Contest, Fences};
 use super::keys::KeyNumber;
@@ -24,6 +27,8 @@ use crate::service::Adapter;
 
 const RAISES_AT_ONCE: usize = 2_000;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// An adapter of release 0.8.0 looks for a successor every second, and answers as if it had none until then.
+const NOTICE_TIME: Duration = Duration::from_secs(5);
 /// Two adapters that start together can each get some of the fences. Pauses of different lengths let one get them all.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 const SUPERSEDED: &str = "another adapter has taken over, or somebody has raised the fence of one of the keys. \
@@ -42,6 +47,8 @@ pub struct Tenure {
     ending: watch::Sender<Option<Ending>>,
     /// A block that has all those fences.
     pub began: Height,
+    /// By then any predecessor of release 0.8.0 has noticed this process.
+    noticed: Option<Instant>,
     /// The keys whose devices have failed to sign, until they do again.
     pub silent_devices: Mutex<HashMap<KeyNumber, Problem>>,
 }
@@ -101,6 +108,22 @@ impl Adapter {
             }
             phase.changed().await.expect("the adapter holds the sender");
         }
+    }
+
+    /// Whether version 5 is active. It then waits for fences that shut out all adapters of release 0.8.0, which would take
+    /// the digests of that version for those of other messages.
+    pub async fn has_left_0_8_behind(&self) -> Result<bool> {
+        while self.client.has_reached(FormatVersion::V5) {
+            let tenure = self.tenure().await?;
+            if tenure.fences.values().all(|fence| *fence >= GUARDED_FENCES.start) {
+                if let Some(noticed) = tenure.noticed.filter(|its| *its > Instant::now()) {
+                    sleep_until(noticed).await;
+                }
+                return Ok(true);
+            }
+            tenure.end(Ending::Interrupted);
+        }
+        Ok(false)
     }
 
     /// Whether `tenure` has the fence of `key`. If not, and `account` has the key, a new tenure finds the fence by that account.
@@ -232,16 +255,23 @@ impl Adapter {
         let block_time = self.require_five_days().await?.block_time;
         self.read_unit(CurrencyId(0)).await?;
         let generation = self.client.generation();
+        let guards = self.iso.has_banks() && self.client.has_reached(FormatVersion::V5);
         let raise = |number| async move {
             let key = self.keys.get(number);
             let account = *key.account.lock();
-            self.client.raise_fence(&*key.signer, account).await.map(|(fence, _)| fence.number)
+            let raised = match guards {
+                true => self.client.guard_fence(&*key.signer, account).await,
+                false => self.client.raise_fence(&*key.signer, account).await,
+            };
+            raised.map(|(fence, _)| fence.number)
         };
         let (height, standing) = self.read_fences().await?;
         if contest.has_had_tenure && !self.reach(generation, height).await? {
             return Ok(None);
         }
         require!(contest.enter(&standing, |fence| self.raises.has(fence)), Superseded, "{SUPERSEDED}");
+        contest.may_follow_0_8 |= !contest.has_had_tenure
+            && standing.values().any(|fence| (1..GUARDED_FENCES.start).contains(fence));
         raise_the_rest(&mut contest.raised, standing, raise).await?;
         let (height, fences) = self.read_fences().await?;
         let has_begun = contest.wins(&fences)
@@ -249,11 +279,19 @@ impl Adapter {
             && self.client.generation() == generation;
         if has_begun && !std::mem::replace(&mut contest.has_had_tenure, true) {
             self.raises.forget_up_to(height);
+            contest.noticed = contest.may_follow_0_8.then(|| Instant::now() + NOTICE_TIME);
         }
         let (ending, silent_devices) = Default::default();
         Ok(has_begun.then(|| {
             let fences = std::mem::take(&mut contest.raised);
-            let tenure = Tenure { generation, fences, ending, began: height, silent_devices };
+            let tenure = Tenure {
+                generation,
+                fences,
+                ending,
+                began: height,
+                noticed: contest.noticed,
+                silent_devices,
+            };
             self.forget_dead_strays(&tenure, block_time);
             Arc::new(tenure)
         }))

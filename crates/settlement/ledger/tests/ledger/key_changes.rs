@@ -124,3 +124,13 @@ fn a_key_that_a_loss_brings_back_revives_nothing_and_can_be_replaced_again() {
     assert_eq!((chain.account(1).key, chain.fate(&in_flight)), (key(1), Fate::OtherGeneration));
     assert_eq!([new_key(1), key(1)].map(|key| rekey(&mut chain, 1, key)), [Settled, WeakKey]);
 }
+
+#[test]
+fn only_a_long_step_raises_a_guarded_fence() {
+    let (start, step) = (1 << 52, 1_250_000);
+    let outcomes = in_both(|chain| {
+        [start - 1, start, start + step, start + step + 1, 2 * start, 2 * start + 1]
+            .map(|number| chain.account_order(1, AccountOrder::RaiseFence { number }))
+    });
+    assert_eq!(outcomes, [[Settled; 6], [Settled, Settled, Lapsed, Settled, Settled, Settled]]);
+}
