@@ -171,3 +171,13 @@ fn a_shared_key_that_was_replaced_before_version_5_revives_nothing_behind_its_fe
 fn a_shared_key_that_was_replaced_before_version_5_lets_no_stale_service_sign_anew() {
     assert_ne!(after_a_replacement_in_version_4(false), Included, "the stale service pays again");
 }
+
+#[test]
+fn only_a_long_step_raises_a_guarded_fence() {
+    let (start, step) = (1 << 52, 1_250_000);
+    let outcomes = in_both(|chain| {
+        [start - 1, start, start + step, start + step + 1, 2 * start, 2 * start + 1]
+            .map(|number| chain.account_order(1, AccountOrder::RaiseFence { number }))
+    });
+    assert_eq!(outcomes, [[Settled; 6], [Settled, Settled, Lapsed, Settled, Settled, Settled]]);
+}
