@@ -27,7 +27,7 @@ The grace for absent validators, the tables `given_up` and `asked`, and the esti
 | | Any range within it, on the same chain | Chosen. Its hash covers the range, the network, the member and the last recovery before the range's end, since a loss gives heights out again. |
 | Who has a gap after a loss | Only a new index | A stopped adapter has not seen what its standby rejected. |
 | | All but the one that was paying | It may have been cut off while a standby took over, and the loss has undone that one's fence. The test has this history. |
-| | Every adapter | Chosen. The name begins after the last undone block that the index has read, so it does not cover an index that has read less. |
+| | Every adapter | Chosen. The name begins after the last undone block that the index has read, so it does not cover an index that has read less. Its hash covers that block, since [one loss can give up several chains](../checks/the-adapter-s-new-rules.md). |
 | An old index whose next block is pruned | Go on at once, as a new index does | That retires lines which callers may not have read. So it waits for the archive or the acceptance. |
 
 After an accepted gap, the lines of the last five days may be retired. A `TxId` is then looked for among the retired keys too, and messages of those days are no longer refused for their date.
@@ -47,6 +47,9 @@ In both, the validators then lose that block, and the adapter loses its database
 The first history needs a refusal. The second needs a payment, since the guide has callers repeat undone payments under their keys. No program can give both.
 
 The avoidable part was to pay without asking. The operator now decides, and can first restore any copy that survives.
+
+A model that did not write this has checked it. The two histories are the same to every program, so the limit is real, and it needs every copy of the rejection to be lost.
+Two cases still paid or could pay without the operator's word for them, and [were fixed](../checks/the-adapter-s-new-rules.md).
 
 ## What failed
 

@@ -9,6 +9,7 @@ use std::path::Path;
 use switchyard_client::FileError;
 use switchyard_types::{Digest, Height, encode};
 
+use super::losses::Crossing;
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 
@@ -45,8 +46,9 @@ impl Gap {
                  has those blocks."
             ),
             None => format!(
-                "A loss has undone blocks from {first} on that it has never read. A key that another adapter or a lost \
-                 database has rejected there could pay now. If another adapter was the last to pay, copy its folder `data`."
+                "A loss has undone blocks that it may not have read: those from {first} on, and any of a recovery that it has \
+                 missed. A key that another adapter or a lost database has rejected there could pay now. If another adapter was \
+                 the last to pay, copy its folder `data`."
             ),
         }
     }
@@ -102,8 +104,14 @@ impl Adapter {
     /// Every loss leaves one. Even an adapter that was paying cannot know that no other had taken over in the undone blocks.
     pub(super) fn undone_gaps(&self) -> Result<Vec<Gap>> {
         let gap_of = |(height, loss): (Height, Digest)| {
-            let read = self.index.crossing(loss)?.map_or(height, |its| its.tip.next());
-            Ok(self.gap(height.max(read), None, Some(loss)))
+            let whole = self.gap(height, None, Some(loss));
+            Ok(match self.index.crossing(loss)? {
+                // A loss may give up several chains, so heights alone do not show which of two indexes has read more.
+                Some(Crossing { tip, bookmark, .. }) if tip >= height && !self.is_accepted(&whole)? => {
+                    self.gap(tip.next(), None, Some(Digest(blake3::hash(&encode(&(loss, bookmark))).into())))
+                }
+                _ => whole,
+            })
         };
         self.losses().into_iter().map(gap_of).collect()
     }

@@ -51,8 +51,10 @@ impl IndexWriter {
     ) -> Result<()> {
         Ok(self.database.write(|transaction| {
             if let Some(loss) = loss {
-                let values = [mark(&loss.0), if is_sure { kept.0 as i64 } else { 0 }];
-                transaction.execute("INSERT INTO crossings SELECT ?, ?, tip FROM span", values)?;
+                let values = [mark(&loss.0), if is_sure { kept.0 as i64 } else { 0 }, kept.0 as i64];
+                // Retired lines do not show which were rejections, so their blocks count as unread.
+                let sql = "INSERT INTO crossings SELECT ?1, ?2, iif(base > ?3, ?3, tip), bookmark FROM span";
+                transaction.execute(sql, values)?;
             }
             transaction.execute("DELETE FROM sound WHERE ?", [!is_sure])?;
             undo(transaction, kept, Height(span(transaction)?.1 as u64))?;

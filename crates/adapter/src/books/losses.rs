@@ -16,20 +16,25 @@ use crate::service::Adapter;
 /// `crossings` has a row for each loss for which the index has gone back. `sound` has one once the index is known to hold no
 /// rival of a block that stands.
 pub(super) const TABLES: &str = "
-    CREATE TABLE IF NOT EXISTS crossings (loss INTEGER NOT NULL, kept INTEGER NOT NULL, tip INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS crossings (loss INTEGER NOT NULL, kept INTEGER NOT NULL, tip INTEGER NOT NULL, bookmark TEXT);
     CREATE TABLE IF NOT EXISTS sound (is_sound INTEGER NOT NULL)";
 
-/// The index had read the chain that a loss gave up as far as `tip`. Its blocks up to `kept` are known to stand.
+/// The index has kept the rejections of the chain that a loss gave up as far as `tip`. Its blocks up to `kept` are known to stand.
 pub(super) struct Crossing {
     pub kept: Height,
     pub tip: Height,
+    /// It tells that chain from others that the same loss has given up.
+    pub bookmark: Option<String>,
 }
 
 impl Index {
     pub(super) fn crossing(&self, loss: Digest) -> Result<Option<Crossing>> {
-        let sql = "SELECT kept, tip FROM crossings WHERE loss = ? ORDER BY tip";
-        let mut all: Vec<(i64, i64)> = self.0.query(sql, params![mark(&loss.0)], |row| row.try_into())?;
-        Ok(all.pop().map(|(kept, tip)| Crossing { kept: Height(kept as u64), tip: Height(tip as u64) }))
+        let sql = "SELECT kept, tip, bookmark FROM crossings WHERE loss = ? ORDER BY tip";
+        let mut all = self.0.query(sql, params![mark(&loss.0)], |row| {
+            let height = |column| row.get(column).map(|height: i64| Height(height as u64));
+            Ok(Crossing { kept: height(0)?, tip: height(1)?, bookmark: row.get(2)? })
+        })?;
+        Ok(all.pop())
     }
 
     fn is_sound(&self) -> Result<bool> {

@@ -130,6 +130,20 @@ fn a_loss_undoes_payments_but_no_rejection() {
 }
 
 #[test]
+fn undone_blocks_count_as_read_only_if_the_index_keeps_their_rejections() {
+    for (retired, read) in [(1, 3), (2, 1)] {
+        let (mut books, loss) = (Books::new(), Digest([7; 32]));
+        for (key, outcome) in [(OTHER, Outcome::Settled), (KEY, Outcome::Frozen), (OTHER, Outcome::Paused)] {
+            books.add(0, line(key, 0, 1), outcome);
+        }
+        books.writer.disown(Height(retired), now()).unwrap();
+        books.writer.go_back(Height(1), &Digest::ZERO.into(), Some(loss), true).unwrap();
+        assert_eq!(books.knows(KEY), read == 3);
+        assert_eq!(books.index.crossing(loss).unwrap().unwrap().tip, Height(read));
+    }
+}
+
+#[test]
 fn last_months_payment_hides_no_rejection_of_its_key() {
     for (days_ago, is_rejected) in [(30, true), (4, false)] {
         let mut books = Books::new();

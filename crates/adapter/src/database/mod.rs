@@ -12,6 +12,7 @@ use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ pub use self::writer::Writer;
 const FORMAT: u32 = 1;
 const TORN: &str = "a part of it, or its -wal file, is damaged or from another time. Restore another backup into an empty \
     folder, or remove both files: nothing is paid twice";
+/// An adapter that has just been killed holds its folder until the kernel has ended it.
+const LOCK_WAIT: Duration = Duration::from_secs(3);
 /// So many items share one commit at most, which bounds the wait of the first.
 const GROUP_ITEMS_MAX: usize = 2_000;
 
@@ -35,7 +38,13 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
     let data = folder.join("data");
     let made = DirBuilder::new().recursive(true).mode(0o700).create(&data);
     let lock = made.and_then(|()| File::open(&data)).map_err(|error| FileError::new(&data, error))?;
-    lock.try_lock().map_err(|_| FileError::new(&data, "another adapter is using this folder"))?;
+    let began = Instant::now();
+    while lock.try_lock().is_err() {
+        if began.elapsed() > LOCK_WAIT {
+            return Err(FileError::new(&data, "another adapter is using this folder"));
+        }
+        std::thread::sleep(LOCK_WAIT / 50);
+    }
     Ok((data, lock))
 }
 

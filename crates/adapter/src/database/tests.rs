@@ -104,6 +104,18 @@ fn every_start_checks_the_seal() {
 }
 
 #[test]
+fn a_start_waits_for_the_folder_of_an_adapter_that_is_ending() {
+    let folder = tempfile::tempdir().unwrap();
+    let ending = lock_folder(folder.path()).unwrap();
+    std::thread::scope(|scope| {
+        let start = scope.spawn(|| lock_folder(folder.path()));
+        std::thread::sleep(Duration::from_millis(100));
+        drop(ending);
+        start.join().unwrap().unwrap();
+    });
+}
+
+#[test]
 fn a_backup_and_a_copy_over_another_database_disturb_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let [own, other] = ["own.db", "other.db"].map(|name| folder.path().join(name));

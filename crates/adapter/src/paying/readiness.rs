@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use switchyard_client::now;
 use switchyard_types::limits::ID_EARLY_MAX;
-use switchyard_types::{Header, Height, Timestamp};
+use switchyard_types::{Generation, Header, Height, Timestamp};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::tenure::{Phase, Tenure};
 use crate::problem::{Kind, Problem, Result};
@@ -18,12 +18,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_PAUSE: Duration = Duration::from_millis(50);
 /// It outlasts the change of a leader.
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
-/// A block shows for so long that the network commits. Anybody's block counts, so all adapters together make about one empty
-/// block in this time, and none unless somebody asks.
-const BLOCK_LIFE: Duration = Duration::from_secs(5);
-/// While the member's validator is silent or reports trouble, only a block that the adapter has asked for so lately counts.
-const PROBE_LIFE: Duration = Duration::from_secs(1);
-const OVERVIEW_WAIT: Duration = Duration::from_millis(500);
+/// A question waits until the newest block is so old before it asks for an empty one. Anybody's block answers it, so all adapters
+/// together make about one in this time, and none unless somebody asks.
+const EMPTY_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Readiness {
@@ -32,21 +29,17 @@ pub struct Readiness {
     verdict: watch::Sender<Option<(Instant, Result<()>)>>,
 }
 
-/// The newest block, and a moment at which it did not exist yet.
+/// The newest block, and the moment from which an empty one may follow it.
 struct Newest {
     height: Height,
-    since: Option<Instant>,
-    checked: Instant,
-    /// When the last block came that the adapter had asked for.
-    probed: Option<Instant>,
+    aged: Instant,
 }
 
 impl Newest {
-    fn note(&mut self, height: Height, asked: Instant) {
+    fn note(&mut self, height: Height) {
         if height > self.height {
-            (self.height, self.since) = (height, Some(self.checked));
+            *self = Self { height, aged: Instant::now() + EMPTY_BLOCK_INTERVAL };
         }
-        self.checked = asked;
     }
 }
 
@@ -84,12 +77,7 @@ impl Adapter {
 
     /// Answers questions, and notes the newest block between them.
     pub(super) async fn keep_checking(&self, tenure: &Tenure) -> Infallible {
-        let mut newest = Newest {
-            height: tenure.began,
-            since: Some(Instant::now()),
-            checked: Instant::now(),
-            probed: None,
-        };
+        let mut newest = Newest { height: tenure.began, aged: Instant::now() };
         loop {
             sleep(CHECK_PAUSE).await;
             let is_asked = timeout(CHECK_INTERVAL, self.readiness.asked.notified()).await.is_ok();
@@ -97,47 +85,44 @@ impl Adapter {
             let check = async {
                 let lasts = async { if is_asked { self.lasts(tenure, None).await } else { Ok(true) } };
                 let read = async { tokio::try_join!(lasts, self.latest_indexed()) };
-                let (_, latest) = timeout(ANSWER_WAIT, read).await.map_err(|_| silence())??;
-                newest.note(latest.height, began);
+                let (_, (generation, latest)) = timeout(ANSWER_WAIT, read).await.map_err(|_| silence())??;
+                newest.note(latest.height);
                 self.index.check_custody().and(self.sender.check_custody())?;
-                if is_asked { self.require_commits(&latest, &mut newest, began).await } else { Ok(()) }
+                if is_asked { self.require_commits(generation, &latest, &mut newest).await } else { Ok(()) }
             };
             let verdict = check.await;
-            newest.since.take_if(|_| verdict.is_err());
             if is_asked {
                 self.readiness.verdict.send_replace(Some((began, verdict)));
             }
         }
     }
 
-    async fn latest_indexed(&self) -> Result<Header> {
+    async fn latest_indexed(&self) -> Result<(Generation, Header)> {
         let (generation, latest) = (self.client.generation(), Box::pin(self.client.latest_header()).await?);
-        self.reach(generation, latest.height).await.map(|_| latest)
+        self.reach(generation, latest.height).await.map(|_| (generation, latest))
     }
 
-    /// An idle network commits nothing either, so it is asked for an empty block unless one has come lately. That block must be
-    /// late enough to hold a payment that this machine's clock has dated.
-    async fn require_commits(&self, latest: &Header, newest: &mut Newest, began: Instant) -> Result<()> {
+    /// Only a block after the `latest` shows that the network still commits, so an idle one is asked for an empty block. That must
+    /// be late enough to hold a payment that this machine's clock has dated.
+    async fn require_commits(
+        &self,
+        generation: Generation,
+        latest: &Header,
+        newest: &mut Newest,
+    ) -> Result<()> {
         let due = Timestamp(now().0.saturating_sub(ID_EARLY_MAX.as_micros() as u64));
-        let is_untroubled = async || {
-            let overview = self.client.with_timeout(OVERVIEW_WAIT).overview(self.options.member).await;
-            overview.is_ok_and(|its| !its.may_be_stalled())
+        let (next, aged) = (latest.height.next(), newest.aged);
+        let probe = async {
+            sleep_until(aged).await;
+            timeout(ANSWER_WAIT, Box::pin(self.client.close_period(due.max(latest.time.next())))).await
         };
-        let is_within = |moment: Option<Instant>, span| moment.is_some_and(|moment| moment.elapsed() < span);
-        if latest.time >= due
-            && is_within(newest.since, BLOCK_LIFE)
-            && (is_within(newest.probed, PROBE_LIFE) || is_untroubled().await)
-        {
-            return Ok(());
-        }
-        let probe = Box::pin(self.client.close_period(due.max(latest.time.next())));
-        let Ok(Ok(closed)) = tokio::time::timeout_at(began + ANSWER_WAIT, probe).await else {
-            return Err(Kind::Unavailable.because(
+        let height = tokio::select! {
+            Ok(true) = self.reach(generation, next), if latest.time >= due => next,
+            closed = probe => closed.ok().and_then(|closed| closed.ok()).ok_or_else(|| Kind::Unavailable.because(
                 "the network commits nothing that is dated by this machine's clock. `switchyard status` may say why",
-            ));
+            ))?.height,
         };
-        newest.note(closed.height, Instant::now());
-        newest.probed = Some(Instant::now());
+        newest.note(height);
         Ok(())
     }
 }

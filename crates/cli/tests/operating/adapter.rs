@@ -14,7 +14,7 @@ use serde_json::json;
 use switchyard_harness::ports::Host;
 
 use self::messages::*;
-use self::service::Adapter;
+use self::service::{Adapter, edit_database, let_go_of};
 use crate::fixture::{Net, signal};
 use crate::given_up::{ALL, Doomed};
 
@@ -178,10 +178,7 @@ fn after_a_loss_a_rejection_stands_and_the_line_of_an_undone_rival_does_not() {
         "CREATE TRIGGER keep AFTER DELETE ON lines WHEN OLD.place >= {recovery} << 16 BEGIN
          INSERT OR IGNORE INTO lines VALUES (({recovery} << 16) - 1, OLD.key, NULL, NULL, OLD.line); DELETE FROM sound; END"
     );
-    rusqlite::Connection::open(doomed.net.folder.path("a/data/index.db"))
-        .unwrap()
-        .execute_batch(&keep)
-        .unwrap();
+    edit_database(&doomed.net.folder.path("a/data/index.db"), &keep);
     start(&doomed).accept_gaps();
     assert_eq!(start(&doomed).pay("rejected", &order("500")).json(422)["repeat"], true);
     assert_eq!(start(&doomed).pay("undone", &order("600")).json(200)["repeat"], false);
@@ -378,6 +375,37 @@ fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     assert_eq!(doomed.run("balance 9").done()["balance"], 1100, "the rejected key has paid");
 }
 
+/// The backup has come further on the first chain than the adapter on the second, and a second loss gives up both.
+#[test]
+fn an_accepted_loss_does_not_cover_a_backup_that_has_read_another_undone_chain() {
+    let mut doomed = Doomed::start();
+    let start = |doomed: &Doomed| {
+        Adapter::start(
+            doomed.net.folder.command("adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100"),
+        )
+    };
+    let order = |amount: &str| json!({"from": 2, "to": 9, "amount": amount, "currency": "XXX"});
+    let adapter = start(&doomed);
+    (0..100).for_each(|key| drop(adapter.pay(&key.to_string(), &order("1")).json(200)));
+    drop(adapter);
+    let [data, backup] = ["a/data", "backup"].map(|name| doomed.net.folder.path(name));
+    std::fs::rename(&data, &backup).unwrap();
+
+    doomed.recover(&ALL);
+    let adapter = start(&doomed);
+    adapter.accept_gaps();
+    doomed.run("account freeze 9 --member 1").done();
+    assert!(adapter.pay("rejected", &order("1")).json(422)["height"].as_u64() < Some(100));
+    drop(adapter);
+    doomed.recover(&ALL);
+    start(&doomed).accept_gaps();
+    doomed.run("account unfreeze 9 --member 1");
+
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&backup, &data).unwrap();
+    start(&doomed).pay("rejected", &order("1")).fails(503, "history_missing");
+}
+
 /// With validators that prune after a few payments, or not at all.
 fn restart_all(net: &mut Net, is_pruning: bool) {
     const SETTING: &str = "prune_after_seconds = 1\n";
@@ -503,6 +531,7 @@ fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
     let sql = "SELECT key || ', NULL, NULL, ' || quote(line) FROM lines WHERE key NOT NULL";
     let line: String =
         rusqlite::Connection::open(&index).unwrap().query_row(sql, [], |row| row.get(0)).unwrap();
+    let_go_of(&index);
     doomed.recover(&ALL);
     let recovery = height_of_recovery(&doomed);
 
@@ -519,12 +548,12 @@ fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
         prune_up_to(recovery, &mut doomed, &adapter);
     }
     drop(adapter);
-    rusqlite::Connection::open(&index).unwrap().execute_batch(&plant).unwrap();
+    edit_database(&index, &plant);
     let adapter = start(&doomed);
     adapter.pay("later", &order).json(200);
     adapter.get("/v1/payments/later").json(200);
     drop(adapter);
-    rusqlite::Connection::open(&index).unwrap().execute_batch("DROP TRIGGER plant").unwrap();
+    edit_database(&index, "DROP TRIGGER plant");
     let adapter = start(&doomed);
     (doomed, adapter)
 }

@@ -29,7 +29,7 @@ pub fn hurry(calendar: &Calendar, dir: &str, days: u32) {
         "CREATE TRIGGER hurry AFTER INSERT ON ages BEGIN INSERT INTO ages VALUES (NEW.running + {days} * 86400, NEW.mark); END"
     );
     let index = calendar.net.folder.path(format!("{dir}/data/index.db"));
-    rusqlite::Connection::open(index).unwrap().execute_batch(&hurry).unwrap();
+    super::service::edit_database(&index, &hurry);
 }
 
 #[test]

@@ -188,6 +188,7 @@ fn try_in_vain(banks: &Banks, folder: &Folder, message: &str) {
     lock.execute_batch("BEGIN IMMEDIATE").unwrap();
     expect(&send(&first, message), PENDING);
     drop((first, lock));
+    super::service::let_go_of(&folder.path("first/data/signed.db"));
 }
 
 #[test]
@@ -332,11 +333,10 @@ fn entries_without_holds(net: &Net, has_letters: bool, between: impl FnOnce(&Fol
         expect(&paying.join().unwrap(), PAID);
     }
     drop((a, b));
-    let index = rusqlite::Connection::open(folder.path("b/data/index.db")).unwrap();
     // The adapter must drop them itself, or it would take its index for damaged.
     let early = format!("DELETE FROM lines WHERE place < {last} << 16");
-    index.execute_batch(&format!("CREATE TRIGGER early AFTER UPDATE ON span BEGIN {early}; END")).unwrap();
-    drop(index);
+    let early = format!("CREATE TRIGGER early AFTER UPDATE ON span BEGIN {early}; END");
+    super::service::edit_database(&folder.path("b/data/index.db"), &early);
     for file in ["inbox.db", "inbox.db-wal"].iter().filter(|_| !has_letters) {
         std::fs::remove_file(folder.path(format!("b/data/{file}"))).unwrap();
     }

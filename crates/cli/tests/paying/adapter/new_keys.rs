@@ -4,13 +4,16 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::Signal;
-use switchyard_types::{AccountId, Height, Submission};
+use switchyard_types::{AccountId, FormatVersion, Height, Submission};
 
 use super::json::{order, with};
 use super::service::Adapter;
-use super::{eventually, start_adapter, start_net};
+use super::{eventually, start_adapter, start_net, start_net_in};
 use crate::fixture::{Folder, signal};
 use crate::{OPENING, balance, new_key};
+
+const V4: FormatVersion = FormatVersion::V4;
+const V5: FormatVersion = FormatVersion::V5;
 
 #[test]
 fn new_keys_for_some_accounts_hold_up_no_payment_and_make_none_a_repeat() {
@@ -128,8 +131,13 @@ fn a_payment_at_an_adapter_without_a_fence_stops_no_standby() {
 
 /// A payment is signed with the account's old key, and its bytes arrive once the operator has ordered that back. Meanwhile the account has a `new` key,
 /// and the adapter that comes `next` is asked about it. Gives the status of that answer, and what has been paid.
-fn ask_between_two_rekeys(new: &str, next: &str, ask: fn(&Adapter) -> u16) -> (u16, u64) {
-    let mut net = start_net();
+fn ask_between_two_rekeys(
+    version: FormatVersion,
+    new: &str,
+    next: &str,
+    ask: fn(&Adapter) -> u16,
+) -> (u16, u64) {
+    let mut net = start_net_in(version);
     let [old, listed, foreign] =
         ["old", "listed", "foreign"].map(|name| new_key(&net.folder, &format!("{name}.key")));
     let rekey =
@@ -178,45 +186,61 @@ fn ask_between_two_rekeys(new: &str, next: &str, ask: fn(&Adapter) -> u16) -> (u
         eventually(|| (0..2).map(|_| ask(&adapter)).min().filter(|status| *status < 500 || new == "foreign"));
     signal(&adapter.process, Signal::STOP);
     let back = net.folder.run(&format!("account rekey 8 --member 0 --public-key {old}"));
-    assert_eq!((back.exit, &back.json["status"]), (1, &"weak_key".into()), "{back:?}");
+    match version {
+        V4 => drop(back.done()),
+        _ => assert_eq!((back.exit, &back.json["status"]), (1, &"weak_key".into()), "{back:?}"),
+    }
     let patience = std::time::Duration::from_secs(3);
     net.folder.with_client(async |client, _| drop(client.with_timeout(patience).submit(&signed, None).await));
     (status, balance(&net.folder, 1) - OPENING)
 }
 
-fn repeat_between_two_rekeys(new: &str, next: &str) -> (u16, u64) {
-    ask_between_two_rekeys(new, next, |adapter| adapter.pay("invoice", &order(8, 1, "0.01")).status)
+fn repeat_between_two_rekeys(version: FormatVersion, new: &str, next: &str) -> (u16, u64) {
+    ask_between_two_rekeys(version, new, next, |adapter| adapter.pay("invoice", &order(8, 1, "0.01")).status)
 }
 
 #[test]
 fn a_key_that_comes_back_pays_no_request_that_was_not_found() {
     let look_up = |adapter: &Adapter| adapter.get("/v1/payments/invoice?from=8").status;
-    assert_eq!(ask_between_two_rekeys("listed", "running", look_up), (404, 0));
+    for version in [V4, V5] {
+        assert_eq!(ask_between_two_rekeys(version, "listed", "running", look_up), (404, 0), "{version:?}");
+    }
 }
 
 #[test]
 fn a_key_that_comes_back_pays_no_request_twice() {
-    for next in ["running", "first"] {
-        assert_eq!(repeat_between_two_rekeys("listed", next), (200, 1), "{next}");
+    for (version, next) in [(V4, "running"), (V4, "first"), (V5, "running"), (V5, "first")] {
+        assert_eq!(repeat_between_two_rekeys(version, "listed", next), (200, 1), "{version:?}, {next}");
     }
 }
 
 #[test]
 fn a_key_that_comes_back_pays_no_request_that_was_refused() {
-    let (status, paid) = repeat_between_two_rekeys("foreign", "running");
-    assert!(status >= 500 || paid == 0, "it has got {status}");
+    for version in [V4, V5] {
+        let (status, paid) = repeat_between_two_rekeys(version, "foreign", "running");
+        assert!(status >= 500 || paid == 0, "it has got {status} in {version:?}");
+    }
 }
 
 /// A standby knows nothing of the first signing, and no account lets it raise the old key's fence.
 #[test]
 fn a_key_that_comes_back_pays_no_request_that_a_standby_has_paid() {
-    assert_eq!(repeat_between_two_rekeys("listed", "standby"), (200, 1));
+    assert_eq!(repeat_between_two_rekeys(V5, "listed", "standby"), (200, 1));
+}
+
+/// A known issue: only version 5 keeps a key that returns from reviving its submissions.
+#[test]
+#[should_panic(expected = "the request has paid twice")]
+fn a_key_that_comes_back_in_version_4_pays_no_request_that_a_standby_has_paid() {
+    // The first signing lasts for a minute, which a crowded machine can use up.
+    let pays_once = |_| repeat_between_two_rekeys(V4, "listed", "standby").1 == 1;
+    assert!((0..3).all(pays_once), "the request has paid twice");
 }
 
 /// The adapter then knows no more than a standby.
 #[test]
 fn a_key_that_comes_back_pays_no_request_twice_after_a_lost_file_of_signings() {
-    assert_eq!(repeat_between_two_rekeys("listed", "first without signed.db"), (200, 1));
+    assert_eq!(repeat_between_two_rekeys(V5, "listed", "first without signed.db"), (200, 1));
 }
 
 fn lock_databases(folder: &Folder) -> [rusqlite::Connection; 2] {

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,22 @@ impl Adapter {
             return Err(said);
         };
         Ok(Self { process, http: Http { address: address.into(), headers: Vec::new(), tls: None } })
+    }
+}
+
+/// Runs `sql` on the database of a stopped adapter.
+pub fn edit_database(path: &Path, sql: &str) {
+    rusqlite::Connection::open(path).unwrap().execute_batch(sql).unwrap();
+    let_go_of(path);
+}
+
+/// Moves a database that this process has written to new files. A child that another test is spawning may have inherited the old
+/// ones, and its closing them would stop the next adapter.
+pub fn let_go_of(path: &Path) {
+    let copy = path.with_extension("copy");
+    for file in [path.into(), path.with_extension("db-wal")].iter().filter(|file| file.exists()) {
+        assert!(Command::new("cp").args([file, &copy]).status().unwrap().success());
+        std::fs::rename(&copy, file).unwrap();
     }
 }
 

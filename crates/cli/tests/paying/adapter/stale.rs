@@ -6,7 +6,7 @@ use rusqlite::Connection;
 use serde_json::Value;
 
 use super::json::order;
-use super::service::{Adapter, Http};
+use super::service::{Adapter, Http, edit_database, let_go_of};
 use super::{start_adapter, start_net};
 use crate::fixture::Folder;
 use crate::new_key;
@@ -20,10 +20,6 @@ fn start_paying(folder: &Folder, account: u16, dir: &str) -> Adapter {
     let adapter = start_adapter(folder, account % 4, dir);
     adapter.get(&format!("/v1/payments/none?from={account}")).fails(404, "not_found");
     adapter
-}
-
-fn open_index(folder: &Folder, dir: &str) -> Connection {
-    Connection::open(folder.path(format!("{dir}/data/index.db"))).unwrap()
 }
 
 /// Sends the payment until its result is known.
@@ -48,7 +44,7 @@ fn an_adapter_pays_nothing_by_an_index_that_may_lack_an_earlier_payment() {
 
 fn a_successor_reads_up_to_its_fences(folder: &Folder) {
     drop(start_paying(folder, 0, "slow"));
-    open_index(folder, "slow").execute_batch(SLOW).unwrap();
+    edit_database(&folder.path("slow/data/index.db"), SLOW);
     let (first, successor) = (start_paying(folder, 0, "first"), start_adapter(folder, 0, "slow"));
     // The first adapter takes a while to refuse its last payment, and the index must not catch up meanwhile.
     std::thread::scope(|scope| {
@@ -75,7 +71,7 @@ fn an_account_brings_its_payments_to_a_new_key(folder: &Folder) {
     rekey(17);
     folder.write("new/adapter.toml", "keys = [{ file = 'new.key', account = 17 }]");
     let (old, new) = (start_paying(folder, 1, "old"), start_paying(folder, 17, "new"));
-    let stall = open_index(folder, "new");
+    let stall = Connection::open(folder.path("new/data/index.db")).unwrap();
     stall.execute_batch("BEGIN IMMEDIATE").unwrap();
     insist(&old, "moved", 9);
     rekey(9);
@@ -91,7 +87,7 @@ fn an_account_brings_its_payments_to_a_new_key(folder: &Folder) {
 fn a_backup_beside_a_later_log_is_refused(folder: &Folder) {
     let index = folder.path("restored/data/index.db");
     let back_up = || {
-        open_index(folder, "restored").execute_batch("PRAGMA wal_checkpoint").unwrap();
+        edit_database(&index, "PRAGMA wal_checkpoint");
         std::fs::read(&index).unwrap()
     };
     let [monday, _] = ["monday", "tuesday"].map(|key| {
@@ -102,6 +98,7 @@ fn a_backup_beside_a_later_log_is_refused(folder: &Folder) {
     });
     drop(start_paying(folder, 2, "restored"));
     std::fs::write(&index, monday).unwrap();
+    let_go_of(&index);
     folder.run("adapter --member 2 --dir restored --listen 127.0.0.1:0").fails(2, "from another time");
     std::fs::remove_file(index.with_extension("db-wal")).unwrap();
     assert_eq!(insist(&start_paying(folder, 2, "restored"), "tuesday", 2)["repeat"], true);
@@ -114,10 +111,11 @@ fn a_backup_that_was_copied_during_a_checkpoint_is_refused(folder: &Folder) {
         let adapter = start_paying(folder, 3, "torn");
         [false, true].iter().for_each(|repeat| assert_eq!(insist(&adapter, key, 11)["repeat"], *repeat));
         drop(adapter);
-        open_index(folder, "torn").execute_batch("PRAGMA wal_checkpoint").unwrap();
+        edit_database(&index, "PRAGMA wal_checkpoint");
         std::fs::read(&index).unwrap()
     });
     std::fs::write(&index, [&tuesday[..cut], &monday[cut..]].concat()).unwrap();
+    let_go_of(&index);
     match Adapter::try_start(folder.command("adapter --member 3 --dir torn --listen 127.0.0.1:0")) {
         Ok(adapter) => {
             panic!("it has started, and answers a repeat with {}", insist(&adapter, "tuesday", 11))

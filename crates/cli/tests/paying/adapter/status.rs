@@ -70,6 +70,19 @@ fn an_adapter_is_not_ready_from_the_moment_at_which_it_is_cut_off() {
     }
 }
 
+/// All payments would wait for the block that the status asks for, so an earlier one shows nothing.
+#[test]
+fn every_ready_answer_rests_on_a_block_that_has_come_since_its_question() {
+    let net = start_net();
+    let adapter = start_adapter(&net.folder, 0, "a");
+    for round in 0..3 {
+        let paid = adapter.pay(&round.to_string(), &order(0, 1, "0.01")).json(200);
+        adapter.get("/v1/status").json(200);
+        let latest = net.folder.run("balance 0").done();
+        assert!(latest["height"].as_u64() > paid["height"].as_u64(), "it has gone by an earlier block");
+    }
+}
+
 #[test]
 fn questions_about_the_status_share_few_empty_blocks_and_an_adapter_makes_none_unasked() {
     let net = start_net();
@@ -82,7 +95,7 @@ fn questions_about_the_status_share_few_empty_blocks_and_an_adapter_makes_none_u
         assert!(are_ready());
     }
     let last = height();
-    assert!((1..=began.elapsed().as_secs() / 2).contains(&(last - first)), "from block {first} to {last}");
+    assert!((1..=began.elapsed().as_secs() + 2).contains(&(last - first)), "from block {first} to {last}");
     std::thread::sleep(std::time::Duration::from_secs(7));
     assert_eq!(height(), last);
 }

@@ -43,7 +43,7 @@ fn a_stranger_takes_bounded_memory_and_shuts_nobody_out() {
             stranger.set_write_timeout(Some(Duration::from_secs(10))).unwrap();
             stranger.write_all(&bytes).ok();
             kept.push(stranger);
-            adapter.call("GET", "/v1/status", b"").unwrap();
+            adapter.call("GET", "/v1/accounts/0", b"").unwrap();
         }
         adapter.pay(key, &order(0, 1, "0.01")).json(200);
         let peer = adapter.with("content-type", "application/octet-stream");

@@ -4,15 +4,15 @@ use serde_json::json;
 
 use super::eventually;
 use super::history::hurry;
-use super::service::Adapter;
+use super::service::{Adapter, edit_database};
 use crate::calendar::{Calendar, DAY, OPENING};
 
 /// Has the index ignore all that is written to these `tables`, which release 0.7.0 does not have.
-fn ignore(index: &rusqlite::Connection, tables: &[&str]) {
+fn ignore(index: &std::path::Path, tables: &[&str]) {
     for table in tables {
         let ignore =
             format!("CREATE TRIGGER no_{table} BEFORE INSERT ON {table} BEGIN SELECT RAISE(IGNORE); END");
-        index.execute_batch(&ignore).unwrap();
+        edit_database(index, &ignore);
     }
 }
 
@@ -26,19 +26,16 @@ fn an_upgraded_adapter_knows_a_recent_key_that_0_7_0_has_dropped_under_fast_cloc
     start(&calendar).pay("rent", &order).json(200);
     let index = calendar.net.folder.path("a/data/index.db");
     // The reading of old keys then finds nothing, so only the wait for the last five days can show this one.
-    ignore(&rusqlite::Connection::open(&index).unwrap(), &["retired_spans", "retired"]);
+    ignore(&index, &["retired_spans", "retired"]);
     let forget = "CREATE TRIGGER forget AFTER UPDATE ON span BEGIN DELETE FROM unread; END";
-    rusqlite::Connection::open(&index).unwrap().execute_batch(forget).unwrap();
+    edit_database(&index, forget);
     calendar.pass(40 * DAY);
     calendar.run("transfer --from 6 --to 9 --amount 1").done();
     hurry(&calendar, "a", 35);
     let pruning = start(&calendar);
     eventually(|| (pruning.get("/v1/feed?after=0").status == 410).then_some(()));
     drop(pruning);
-    rusqlite::Connection::open(&index)
-        .unwrap()
-        .execute_batch("DROP TRIGGER forget; DROP TRIGGER hurry")
-        .unwrap();
+    edit_database(&index, "DROP TRIGGER forget; DROP TRIGGER hurry");
 
     calendar.ahead -= 40 * DAY;
     calendar.pass(DAY / 24);
@@ -57,16 +54,14 @@ fn pay_while_reading(dir: &str) -> ([u16; 2], u64) {
     };
     let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
     start(&calendar, "upgraded", 100).pay("old", &order).json(200);
-    let index = |calendar: &Calendar| {
-        rusqlite::Connection::open(calendar.net.folder.path(format!("{dir}/data/index.db"))).unwrap()
-    };
+    let index = calendar.net.folder.path(format!("{dir}/data/index.db"));
     // Its tables are made while it can read no block.
     if dir == "new" {
         calendar.net.processes.kill_all();
         drop(start(&calendar, dir, 100));
     }
     // Release 0.7.0 notes neither spans nor keys. The triggers also keep the reading from ending, as a long chain would.
-    ignore(&index(&calendar), &["retired_spans", "retired"]);
+    ignore(&index, &["retired_spans", "retired"]);
     for _ in 0..2 {
         calendar.pass(40 * DAY);
         calendar.run("transfer --from 6 --to 9 --amount 1").done();
@@ -80,7 +75,8 @@ fn pay_while_reading(dir: &str) -> ([u16; 2], u64) {
     let [new, old] = ["new", "old"].map(|key| adapter.pay(key, &order).status);
     drop(adapter);
     let sql = "SELECT base > 0, (SELECT count(*) FROM retired_spans) FROM span";
-    let reading: (bool, u32) = index(&calendar).query_row(sql, [], |row| row.try_into()).unwrap();
+    let reading: (bool, u32) =
+        rusqlite::Connection::open(index).unwrap().query_row(sql, [], |row| row.try_into()).unwrap();
     assert_eq!(reading, (true, 0), "the old keys have been read");
     ([old, new], calendar.balance(3) - OPENING)
 }
