@@ -44,8 +44,6 @@ pub struct Overview {
     doubts_time: bool,
     pub peers: Vec<PeerOverview>,
     pub evidence: Vec<Equivocation>,
-    #[serde(default)]
-    waiting_us: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -70,12 +68,6 @@ impl Overview {
 
     fn orders_nothing(&self) -> bool {
         self.check_ready().is_err()
-    }
-
-    /// Whether it has work waiting, or any reason why a payment from this machine might have to wait.
-    pub fn may_be_stalled(&self) -> bool {
-        let clocks_differ = (crate::now() - self.wall_time).max(self.wall_time - crate::now()) > ID_EARLY_MAX;
-        self.waiting_us > 0 || self.awaits_clocks || clocks_differ || self.check_ready().is_err()
     }
 
     fn check_ready(&self) -> Result<(), Setback> {
