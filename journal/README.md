@@ -22,6 +22,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A feed needs no lease](decisions/a-feed-needs-no-lease.md)
 - [A file waits at the door](decisions/spacing-a-file.md)
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
+- [A guarded fence shuts out old adapters](decisions/a-guarded-fence-shuts-out-old-adapters.md)
 - [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
 - [A liar with no script](decisions/a-liar-with-no-script.md)
 - [A loss keeps every new key, and retired keys prove no recovery](decisions/retired-keys-prove-no-recovery.md)
@@ -746,6 +747,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A second reading of the trail, bare claims and the majority's summons](checks/reading-the-majoritys-summons.md)
 - [A second reading of version 3](checks/a-second-reading-of-version-3.md)
 - [A third reading, and the main job on a founded network](checks/a-third-reading.md)
+- [Banks across version 5](checks/banks-across-version-5.md)
 - [Checking the first fixes after 0.7.0](checks/the-first-fixes-after-0-7.md)
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
