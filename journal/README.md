@@ -761,6 +761,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Small tests for large loads](checks/small-tests-for-large-loads.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
+- [The adapter's new rules](checks/the-adapter-s-new-rules.md)
 - [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
 - [The check of the promises on the final code of 0.5.0](checks/the-eighth-check.md)
 - [The check of the promises on the first version](checks/the-last-check.md)
