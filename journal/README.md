@@ -22,6 +22,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A feed needs no lease](decisions/a-feed-needs-no-lease.md)
 - [A file waits at the door](decisions/spacing-a-file.md)
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
+- [A guarded fence shuts out old adapters](decisions/a-guarded-fence-shuts-out-old-adapters.md)
 - [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
 - [A liar with no script](decisions/a-liar-with-no-script.md)
 - [A loss keeps every new key, and retired keys prove no recovery](decisions/retired-keys-prove-no-recovery.md)
@@ -737,6 +738,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 
 ## Checks
 
+- [A check of the clocks' rules and of catching up](checks/clocks-and-catching-up.md)
 - [A payer's month](checks/a-payers-month.md)
 - [A reader of three fixes](checks/a-reader-of-three-fixes.md)
 - [A scripted year](checks/a-scripted-year.md)
@@ -745,6 +747,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A second reading of the trail, bare claims and the majority's summons](checks/reading-the-majoritys-summons.md)
 - [A second reading of version 3](checks/a-second-reading-of-version-3.md)
 - [A third reading, and the main job on a founded network](checks/a-third-reading.md)
+- [Banks across version 5](checks/banks-across-version-5.md)
 - [Checking the first fixes after 0.7.0](checks/the-first-fixes-after-0-7.md)
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
@@ -758,6 +761,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Small tests for large loads](checks/small-tests-for-large-loads.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
+- [The adapter's new rules](checks/the-adapter-s-new-rules.md)
 - [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
 - [The check of the promises on the final code of 0.5.0](checks/the-eighth-check.md)
 - [The check of the promises on the first version](checks/the-last-check.md)
@@ -791,6 +795,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Trying to pay twice](checks/trying-to-pay-twice.md)
 - [Trying version 4 and the fixes beside it](checks/trying-version-4.md)
 - [Upgrading a network of 0.6.0](checks/upgrading-a-network-of-0.6.0.md)
+- [Version 5 for payers and issuers](checks/version-5-for-payers.md)
 - [Ways left to pay twice](checks/ways-left-to-pay-twice.md)
 - [What the first liars broke](checks/facing-liars.md)
 - [What the large drills found](checks/what-the-large-drills-found.md)
