@@ -1,4 +1,4 @@
-"""What version 5 asks of a key that an account gets, or gets back."""
+"""What version 5 asks of a key's fence, and of a key that an account gets back."""
 
 from __future__ import annotations
 
@@ -17,6 +17,15 @@ class Keys(State):
             and not any(type(a) is int and x and x.key == key for a, x in self.state.items())
         )
 
+    def raise_fence(self, key: bytes, number: int) -> str:
+        old = self.state.get(("fence", key)) or 0
+        is_guarded = self.config.version >= 5 and 2**52 <= old < 2**53
+        return (
+            "lapsed"
+            if number <= old + 1_250_000 * is_guarded
+            else self.put(("fence", key), number) or "settled"
+        )
+
     def rekey(self, a: int, key: bytes) -> str:
         old = self.account(a).key
         if self.config.version >= 5 and key != old:
@@ -24,7 +33,7 @@ class Keys(State):
             if self.is_retired(key) or (returns and self.state.get(("fence", key))):
                 return "weak_key"
             self.given_up[a, old] = self.time
-            if returns:
+            if returns or (self.genesis.config.version < 5 and self.state.get(("fence", key))):
                 self.returned[a, key] = self.time
                 self.mix["keys that return"] += 1
         self.standing.append((self.time, (a, "key"), key))
@@ -34,6 +43,6 @@ class Keys(State):
         if (returned := self.returned.get((a, s.key))) is not None:
             self.expect(
                 "S10 crates/settlement/ledger",
-                F.id_time(s.id) >= returned and F.id_time(s.id) > self.given_up[a, s.key] + 5 * SECOND,
+                F.id_time(s.id) >= max(returned, self.given_up.get((a, s.key), 0) + 5 * SECOND + 1),
                 f"a key that has returned to account {a} revives a submission",
             )

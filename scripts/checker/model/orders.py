@@ -84,11 +84,7 @@ class Orders(Names, Keys):
         s, outcome = entry.sub, entry.outcomes[0]
         self.mix[f"order {s.kind}.{s.order.kind if s.kind == 1 else ''} {outcome}"] += 1
         if s.kind == 5 and s.raises is not None:
-            return (
-                "lapsed"
-                if s.raises <= (self.state.get(("fence", s.key)) or 0)
-                else self.put(("fence", s.key), s.raises) or "settled"
-            )
+            return self.raise_fence(s.key, s.raises)
         if s.kind == 5:
             return (
                 "not_issuer"
