@@ -1,6 +1,6 @@
 # Version 5 for payers and issuers
 
-A model that wrote none of it read and tried the rules for fences, returning keys, holds' labels, deals' ends and former issuers. Each fault below was first shown by a failing test.
+A model that wrote none of it read and tried the rules for fences, returning keys, holds' labels, deals' ends and former issuers. Each fault below was seen before its fix, in a test or on processes.
 
 ## Found and fixed
 
@@ -27,11 +27,21 @@ A network of the real 0.8.0 had tagged holds, a half-joined deal, an issue and a
 - 30,000 holds with all labels expired at once while one validator was killed. All were released in 2.4 s. A validator on an empty disk caught up, the command of 0.8.0 read the statement and verified a release, and the audit was clean.
 - A loss undid an accept and a raise. The hold was accepted again, both earlier fences were `expired`, and a new one paid.
 
-One submission that issues in two currencies under two new issuers is refused, and now has a test. So has the height that an overtaken accept reports.
+One submission that issues in two currencies under two new issuers is refused, and now has a test. So has the height that an overtaken accept reports. Neither test was run against the code from before its fix.
 
 ## Speed and size
 
-Speed: see below.
+The example `speed` ran the night's tagged payments, holds and accepts among 100,000 accounts, in a development build on a crowded machine.
+
+| | Version 4 | Version 5 |
+|---|---|---|
+| Instructions for a proposal of 1,250, by `callgrind` over 160 proposals | 26.17 million | 26.34 million |
+| Allocations in that run | 1.27 million | 1.14 million |
+| Cores at 100,000 a second, in four pairs of runs | 0.64, 0.43, 0.49, 0.49 | 0.68, 0.56, 0.67, 0.64 |
+| Resident memory after 100 s | 1,057 MB | 1,095 MB |
+
+The work is the same, but version 5 took 7 to 37% longer in every pair. A profile of the last pair gave the labels about 2%, and showed unchanged code, such as the load's generator, to be as much slower. So the cause
+may be the crowded machine or further misses of the cache. It has not been traced, and needs a release build on a quiet machine.
 
 The limit of 24 million holds was not reached on processes. A proposal releases at most 512 whatever the backlog, which is 68 KB with labels, and a snapshot's pieces keep their size. Labels add up to 2.6 GB to the ledger's memory. A whole
 window of releases is 279 MB where it was 101 MB, and a mender or an observer may hold that much for one commit.
