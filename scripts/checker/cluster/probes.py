@@ -101,12 +101,15 @@ class Probes(Operators):
             "reference": ref,
         }
         with self.log.call("http", ref) as call:
-            call.reply = await visit(
-                f"http://127.0.0.1:808{member}/v1/payments/{ref}",
-                "PUT",
-                json=body,
-                headers={"authorization": f"Bearer {token(0)}"},
-            )
+            for _ in range(6):  # An adapter that is still catching up asks for the same request again.
+                call.reply = await visit(
+                    f"http://127.0.0.1:808{member}/v1/payments/{ref}",
+                    "PUT",
+                    json=body,
+                    headers={"authorization": f"Bearer {token(0)}"},
+                )
+                if call.reply[0] != 504 or word == "superseded":
+                    break
             is_unpaid = word in call.reply[1]
             if is_unpaid or word == "superseded":
                 call.claim("unsent", "guides/adapter", refs=[ref], ever=True)
