@@ -87,6 +87,7 @@ class PaymentClaims(History):
     def is_conflict(self, c: Chain, actors: list[int], label: str, job: bytes) -> str | None:
         labels = label, *F.claim_labels(label)  # A list reserves its name before it pays.
         if not any(cuts[0][1] != job for a in actors for its in labels if (cuts := c.names.get((a, its)))):
+            self.may_be_unseen(c)
             return f"nobody has used {label} for another job"
 
     def is_name(self, c: Chain, actor: int, label: str, state: bytes) -> str | None:
