@@ -14,6 +14,11 @@ That can make it wait where the newest block refutes some slow clocks, which tak
 **A hold was accepted eight minutes late although every clock was right.** All had started slow after an outage, and had then been set. Block time waits for a payer in that state, and the later bound was remembered from the slow clocks.
 So a payee that dated its accept by the old time got a block of that time. An old bound now gives way when half of the clocks refute it. The price is that accepts wait while most clocks are fast, as the manual already said.
 
+**A laggard whose line narrowed hardly gained any more.** Its line fell from 1 Gbit/s to 4 Mbit/s while it caught up, and five minutes later it still lacked blocks that take 25 s. The old, fixed window had the same fault.
+The estimate of the line's speed fell only while the line's window was full, and a window for 17 MB a second never was. So every request timed out, and the answers to its copies filled the line.
+A repeated request now lets the estimate fall too, though not below the one that a validator starts with, since a liar can cause it. The laggard is back after about 90 s, which is still a known issue.
+We did not drop the estimate at once to the last sample, because peers that withhold answers could then lengthen the wait for themselves.
+
 **`/readyz` said `stalled` while payments settled.** It now says so only if no payer can get a block. If only some wait, or only holds, that is a warning.
 
 **Promise S3 said too much.** An accept that was proposed in time can become final after a stall, so the promise now speaks of when it is first sent.

@@ -35,10 +35,10 @@ Say that the newest block is dated *B*, and the true time is *T*, which is earli
 A later deadline is passed as soon as block time has crept there, and block time cannot stand, since ids expire and epochs end by it. So while S2 judges deadlines by the time of blocks, such a hold runs by block time.
 Refusing all holds until the clocks have caught up would avoid that, but would break promise O9 for twice as long as the clocks were fast.
 
-The avoidable part is fixed: no hold is placed while only a minority speaks for the time, and the libraries count a deadline from the newest block if that is ahead of their clock.
+The avoidable part is fixed: no hold is placed while only a minority speaks for the time, and the commands and the adapter count a deadline from the newest block if that is ahead of their clock.
 
 **Checked by a model that did not write it.** The argument is sound, as a conflict between promises: S2, O9 and a deadline by the true time cannot all hold. Refusing only the holds that would be cut short does not escape it, since
-those refusals outlast the wrong clocks too. The case is one of the assumptions that the design of version 5 began with. The commands and the adapter do count from the newest block that they know. A program that writes its own deadline can take `network_time`.
+those refusals outlast the wrong clocks too. The case is one of the assumptions that the design of version 5 began with. The commands and the adapter do count from the newest block that they know. The libraries take the deadline that a program gives them, and only Rust's has `network_time` to count it from.
 The rules themselves had [two holes](../checks/clocks-and-catching-up.md), which are closed.
 
 ## Tests

@@ -67,6 +67,12 @@ impl Throughput {
         self.awaited_bytes = bytes;
     }
 
+    /// Takes in that something must be asked for again. The line may have narrowed, and a window for its old speed is never
+    /// full. Peers that withhold answers can so bring the estimate down to the first one, and no further.
+    pub fn note_overdue(&mut self) {
+        self.was_full |= self.bytes_per_second / 4 * 3 >= BYTES_PER_SECOND_ASSUMED;
+    }
+
     /// Whether to ask for more.
     pub fn has_room(&mut self) -> bool {
         let has_room = self.awaited_bytes < self.window_bytes();

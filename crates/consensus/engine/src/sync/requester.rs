@@ -161,6 +161,9 @@ impl Requester {
             return Vec::new();
         }
         let mut asked = self.asked.get(&items[0]).copied().unwrap_or_default();
+        if self.has_backlog && batch_bytes > 0 && asked.attempts > 0 {
+            self.line.note_overdue();
+        }
         if asked.is_owed {
             peers.shun(now, asked.peer);
         }

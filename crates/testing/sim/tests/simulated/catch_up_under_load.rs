@@ -93,3 +93,36 @@ fn a_liar_that_claims_a_slow_disk_does_not_lengthen_a_laggards_wait_for_it() {
     cluster.restart(3);
     cluster.expect("it catches up", seconds(8), |cluster| cluster.height(3) >= Some(newest));
 }
+
+/// Its first requests are answered at 1 Gbit/s. What it then still lacks takes about 25 s on a line of 4 Mbit/s.
+fn catch_up_on_a_line_that_narrows(limit: std::time::Duration) {
+    let hardware = |mbit| Hardware::new(8.0, mbit);
+    let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..Setup::on(hardware(1000.0), "pbft", 4) });
+    let laggard = cluster.others(&[cluster.leader().unwrap()])[2];
+    let rest = cluster.others(&[laggard]);
+    cluster.impose(Rule::between(&[laggard], &rest, Effect::Delay(millis(2))));
+    cluster.kill(laggard);
+    for turn in 0..300 {
+        let payment = cluster.largest_payment();
+        cluster.submit(rest[turn % 3], &payment);
+        cluster.run_for(millis(25));
+    }
+    cluster.run_for(seconds(2));
+    let missed = cluster.newest().height;
+    cluster.restart(laggard);
+    cluster.set_load(Some(millis(50)));
+    cluster.expect("it has a third", SOON, |cluster| cluster.height(laggard) > Some(Height(missed.0 / 3)));
+    cluster.set_hardware(laggard, hardware(4.0));
+    cluster.expect("it catches up", limit, |cluster| cluster.height(laggard) >= Some(missed));
+}
+
+#[test]
+fn a_laggard_catches_up_although_its_line_narrows() {
+    catch_up_on_a_line_that_narrows(seconds(150));
+}
+
+#[test]
+#[should_panic(expected = "expected that it catches up")]
+fn known_bug_a_laggard_whose_line_narrows_first_fills_it_with_repeated_requests() {
+    catch_up_on_a_line_that_narrows(seconds(50));
+}
