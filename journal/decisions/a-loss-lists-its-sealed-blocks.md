@@ -44,3 +44,11 @@ The loss's header grows by 54 bytes and 32 for each sealed block, and later rece
 unless its base is known to stand. That may be further than history reaches, but the other choice was a wrong book.
 
 Losses from before version 5 have no list, and the members' activation cannot supply one where those blocks are pruned. Mending below them would need a proof of ancestry for every commit. They keep two expected failures.
+
+## A check by a model that did not write this
+
+The list did its job against three real sealed blocks, whose rivals had receipts, and against a second loss that returned to those rivals. The argument about the true kept height holds: the blocks that could prove a hash are the lost ones,
+so no cryptography shortens the bookmark. We saw no further way, there or for losses from before version 5.
+
+The form without signatures had two faults, and both are fixed. Every client took it from a validator, so a liar could make it save a receipt that failed offline. Only archives and saved receipts may use it now.
+And the archive gave a listed block no ancestry, so the receipt of a loss's base failed under any checkpoint with newer keys. It now gives the ancestry where it has the blocks, and leaves the signatures out where it has not.

@@ -14,3 +14,8 @@ and the number of validators that were reached. `what_a_recovery_gives_up_is_mar
 We did not have `recover submit` write the note. The member that runs it seldom has the right to write to another's archive.
 
 **What it costs.** A read waits 2 s if the folder lists validators that do not answer. Take `network.toml` out of the folder to ask nobody.
+
+## A check by a model that did not write this
+
+The proof holds, since the reader's whole input is the same in both runs. The avoidable part is fixed. On real processes, with the archiver stopped before the loss, a reader without a checkpoint called each of six undone payments `unknown`.
+It did so too when only a suspended member's record admitted it. The reader asks no observer, and gives up on a line that needs over 2 s. Its answer then says that it has reached no validator.

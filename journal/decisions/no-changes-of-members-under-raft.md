@@ -21,3 +21,10 @@ The ledger answers `unsuitable_protocol`, and the commands refuse before they se
 Among five, members 3 and 4 are cut off. Member 4 gets a new key and a new machine, and four members leave the pilot. The old machine runs on. It and member 3 have heard nothing,
 so to them this history equals one in which members 1 and 2 have crashed and member 0 is honest. `raft` promises progress in that one, so they must also go on with a lying member 0 in this one.
 Only stopping the old machine prevents it. A simulated test shows the fork, and is expected to fail. The avoidable part was that the same happened with no machine replaced, by motions alone.
+
+## A check by a model that did not write this
+
+The proof holds, and its case is that of an old machine that runs on. On real processes, a pilot of five refused an admission and a retirement, handed a dead member's seat over, and then left `raft`.
+
+Two ways remain in which the members of version 5 change under `raft`. A loss that goes back to `raft` retires its leavers again there, which we ran. By reading, a motion also takes effect there if it was waiting
+when a recovery's own block carried out a switch to `raft`. In both cases the leaver's machine must stay off, as the promises say. The simulator's random plans no longer mix changes of members with `raft` in version 5.

@@ -22,4 +22,8 @@ So they are copied on one member's word only if the validator's operator starts 
 
 **What it costs.** Each stretch of replaced keys takes its source a few dozen reads of headers. A lone holder on release 0.8.0 cannot give the proof, and must be upgraded first. Backups that were taken at different times now need the option, if a third of the keys were replaced after them.
 
-An ancestry proves a block, and not the proposals under its certificate. A liar with a quorum of replaced keys can still pair a true block with false proposals, on which the laggard halts as before.
+An ancestry proves a block, and not the proposals under its certificate. A liar with a quorum of replaced keys can still pair a true block with false proposals, on which the laggard halts as before. An expected failure shows that.
+
+We tried three cures on paper. Dropping a certificate whose execution diverges would hide a true divergence, and misses a false proposal that makes the true block, since a header does not name its proposal.
+Following the proposals' hashes back from the decision's base, as the trail of a crash epoch does, is sound. But it must hold an id for each proposal before the first commit, and a backup can lie millions of them ahead.
+Taking only the decision's named holders as sources does not help before the draft, nor if the liar is among them. The blocks stay true in every case, so the harm is a halt.

@@ -18,9 +18,11 @@ memory had brought a further case.
 
 ## The details
 
-**A suspended account signs nothing but claims and fences.** The first design treated it as in a paused currency, where rejects and cancellations pass. But the thief of a
-replaced key could then reject a hold whose accept the loss had undone, and for which goods had left. Claims pass, or one suspended payer would stop a whole file. So a
-thief can still spoil a name at that account. Fences pass, so that services can be fenced off before the member resumes.
+**A suspended account signs nothing but fences.** The first design treated it as in a paused currency, where rejects and cancellations pass. But the thief of a
+replaced key could then reject a hold whose accept the loss had undone, and for which goods had left. Fences without a name pass, so that services can be fenced off before the member resumes.
+
+Claims passed at first, so that one suspended payer would not stop a whole file. But a thief could then spoil a name at that account, and so could an order with a name. Voiding such claims at the next new key was no way out,
+since a claim's record holds no key and every reader of claims relies on their never changing. The thief and the owner have the same key, so both wait. A new file with a suspended payer now waits as a whole, and keeps its name.
 
 **The set is by the member that opened the account,** and an order to resume clears those numbers that are in the member's care at that moment. With a set of keepers, a
 suspended member that retired would have had its accounts freed by a successor that had resumed long before, and had never looked at them.
@@ -68,3 +70,10 @@ still knew. The same argument covers a key, a certificate and a motion.
 
 Customers of an absent member cannot pay after a loss until the others replace its operator key or name a successor. Currencies with an issuer wait for 33 members. Operators have one more step.
 No part of the file `orders` could be deleted: a network of version 4 still depends on all of it, and in version 5 it spares the members most of the repeating.
+
+## A check by a model that did not write this
+
+The proof of what no design can promise holds. The argument about issuers had a gap: members that were admitted after the loss counted as having resumed. On real processes, two newcomers and two of four members let a replaced issuer issue.
+The quorum is now one of those members of the loss's time that still have their seats. If all of them have left, issuers wait no longer.
+
+That quorum shares an honest member with the motion's approvers only if the members were the same. Otherwise it still has an honest member, which must know of the motion from the chain that was lost.

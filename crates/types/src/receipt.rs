@@ -7,8 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::ID_EARLY_MAX;
 use crate::*;
 
-/// Consecutive headers of one epoch, the last of which is sealed. If [a loss lists it](EpochChain::loss_listing), the
-/// certificate may have no signatures.
+/// Consecutive headers of one epoch, the last of which is sealed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finality {
     pub headers: Vec<Header>,
@@ -63,18 +62,27 @@ impl Finality {
             return Err(ProofError::NeedsCheckpoint { epoch });
         }
         handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;
-        self.check(epochs)
+        self.check_stored(epochs)
     }
 
     pub fn check(self, epochs: &EpochChain) -> Result<Verified<Self>, ProofError> {
-        let sealed = self.headers.last().ok_or(ProofError::BrokenChain)?;
-        if !self.headers.is_sorted_by(|a, b| b.parent == a.hash() && b.epoch == a.epoch) {
-            return Err(ProofError::BrokenChain);
-        }
-        if !self.certificate.signatures.is_empty() || epochs.loss_listing(sealed).is_none() {
-            epochs.check_header_by(sealed, &self.certificate, &self.tie.ancestry)?;
-        }
+        epochs.check_header_by(self.sealed()?, &self.certificate, &self.tie.ancestry)?;
         Ok(Verified::new(self))
+    }
+
+    /// For one from an archive or a saved receipt, which needs no signatures if [a loss lists](EpochChain::loss_listing) its
+    /// last header. A validator must always show them, since a receipt of its answer would lack that loss's handoff.
+    pub fn check_stored(self, epochs: &EpochChain) -> Result<Verified<Self>, ProofError> {
+        match self.certificate.signatures.is_empty() && epochs.loss_listing(self.sealed()?).is_some() {
+            true => Ok(Verified::new(self)),
+            false => self.check(epochs),
+        }
+    }
+
+    /// The last header, if the others lead to it.
+    fn sealed(&self) -> Result<&Header, ProofError> {
+        let is_chain = self.headers.is_sorted_by(|a, b| b.parent == a.hash() && b.epoch == a.epoch);
+        self.headers.last().filter(|_| is_chain).ok_or(ProofError::BrokenChain)
     }
 
     pub fn header(&self, height: Height) -> Option<&Header> {

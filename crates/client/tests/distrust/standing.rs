@@ -308,6 +308,21 @@ async fn a_loss_tells_each_bookmark_whether_its_block_stands() {
     }
 }
 
+/// The loss's list proves the block to this client, but the receipt that it would save does not hold the loss's handoff.
+#[tokio::test]
+async fn no_validator_passes_off_a_listed_block_without_its_signatures() {
+    let net = eight_blocks();
+    net.chain.lock().lose(2, 5, 6);
+    let read = async || {
+        let client = Client::new(net.client.network().clone(), Options::default()).unwrap();
+        client.latest_header().await.unwrap();
+        client.with_timeout(std::time::Duration::from_secs(3)).header(Height(2)).await
+    };
+    read().await.unwrap();
+    net.chain.lock().blocks[1].0.certificate.signatures.clear();
+    assert!(read().await.is_err(), "it takes a proof that nobody can check offline");
+}
+
 /// The first loss has built on sealed rivals of blocks 4 and 5. The second knows nothing of it, and keeps certified blocks.
 #[tokio::test]
 async fn a_stored_bookmark_goes_back_below_the_sealed_blocks_of_a_loss_that_a_second_has_undone() {

@@ -135,8 +135,7 @@ impl Archive {
 
     /// What ties `header` to the checkpoint, which is nothing unless its keys are retired. Fails if it is of another chain.
     fn ancestry(&self, header: &Header) -> Result<Vec<Digest>, ArchiveError> {
-        let is_needed = |pin: &&Header| *pin != header && self.epochs.loss_listing(header).is_none();
-        let Some(pin) = self.pin_after(header.height).filter(is_needed) else {
+        let Some(pin) = self.pin_after(header.height).filter(|pin| *pin != header) else {
             return Ok(Vec::new());
         };
         // The heights rise, and the first few are near each other.
@@ -152,8 +151,12 @@ impl Archive {
             }
             among(&commits).ok_or(ArchiveError::Ends(self.tip().height))
         };
-        let ancestry = pin.ancestry_of(header.height, header_at)?;
-        ancestry.filter(|its| pin.descends_from(header, its)).ok_or(ArchiveError::OtherChain(header.height))
+        match pin.ancestry_of(header.height, header_at) {
+            Ok(Some(ancestry)) if pin.descends_from(header, &ancestry) => Ok(ancestry),
+            // It may lack the blocks between this one and the loss.
+            _ if self.epochs.loss_listing(header).is_some() => Ok(Vec::new()),
+            unproved => Err(unproved.err().unwrap_or(ArchiveError::OtherChain(header.height))),
+        }
     }
 
     /// For a `header` whose certificate has been checked: fails if only retired keys vouch for it. Returns any ancestry
@@ -182,7 +185,13 @@ impl Archive {
         let sealed = &finality.headers[finality.headers.len() - 1];
         let height = sealed.height;
         finality.tie.ancestry = self.require_trusted(sealed)?;
-        finality.check(&self.epochs).map_err(|_| ArchiveError::OtherChain(height))
+        // The checkpoint refuses retired keys' signatures without an ancestry, but takes the loss's list in their place.
+        let is_untied =
+            finality.tie.ancestry.is_empty() && self.pin_after(height).is_some_and(|pin| pin != sealed);
+        if is_untied && self.epochs.loss_listing(sealed).is_some() {
+            finality.certificate.signatures.clear();
+        }
+        finality.check_stored(&self.epochs).map_err(|_| ArchiveError::OtherChain(height))
     }
 
     /// Any block after block 0, with its proof.

@@ -176,7 +176,9 @@ fn only_a_listed_block_needs_no_signatures() {
     let passes = |block: &History| {
         let certificate = Quorum { signatures: Vec::new(), ..block.certificate(Round(0)) };
         assert!(epochs.check_commit(EpochNumber(1), block.tip(), &certificate).is_err());
-        Finality::new(vec![block.tip().clone()], certificate).check(&epochs).is_ok()
+        let finality = Finality::new(vec![block.tip().clone()], certificate);
+        assert!(finality.clone().check(&epochs).is_err());
+        finality.check_stored(&epochs).is_ok()
     };
     assert_eq!([&kept[3], &kept[2], &kept[2].paid(2)].map(passes), [true, false, false]);
 }

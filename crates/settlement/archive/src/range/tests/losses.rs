@@ -219,6 +219,34 @@ fn a_block_that_shares_its_certificate_with_a_rival_of_a_missing_base_is_proved_
     }
 }
 
+/// A checkpoint of the `recovered` chain, once its next block has replaced the key.
+fn with_a_new_key(recovered: &EpochChain) -> EpochChain {
+    let (epoch, loss, sealer) = (recovered.current(), &recovered.handoffs()[0], ValidatorId(0));
+    let mut next = EpochConfig { number: epoch.epoch.next(), ..epoch.config.clone() };
+    next.validators[0] = SecretKey::from_seed(&[7; 32]).public_key();
+    let (height, parent) = (loss.header.height.next(), loss.header.hash());
+    next.follow_by(&epoch.config, &parent, None);
+    let (generation, next_epoch) = (epoch.config.generation, Some(next.into()));
+    let header = Header { height, parent, epoch: epoch.epoch, generation, next_epoch, ..loss.header.clone() };
+    let slot = Slot { kind: SEAL, round: Round(0), sequence: header.sequence };
+    let statement = Statement { slot, subject: parent, claim: epoch.claim_of(&header) };
+    let seal = epoch.sign(sealer, &TEST.key(TestKey::Validator(sealer)), statement);
+    let certificate = Quorum { statement, signatures: vec![(sealer, seal.signature)] };
+    recovered.branch(&[Handoff { header, certificate }]).unwrap().pinned()
+}
+
+/// The archive has the blocks up to the first loss's base, and lacks most of those of the second.
+#[test]
+fn the_proof_of_a_listed_block_holds_under_a_checkpoint_that_has_retired_its_keys() {
+    let (archive, _folder) = archive_of(&chain(&[1, 2, 3, 4]));
+    for (kept, is_signed) in [(&[1, 2, 3, 9][..], true), (&[1, 2, 3, 5, 6, 7, 8, 9, 10, 11], false)] {
+        let checkpoint = with_a_new_key(&listing_loss(&chain(kept), 3));
+        let (_, finality) = archive.under(&checkpoint).unwrap().unwrap().block(Height(3)).unwrap();
+        assert_eq!(!finality.certificate.signatures.is_empty(), is_signed);
+        finality.into_inner().check_after(&[], &mut checkpoint.clone()).unwrap();
+    }
+}
+
 #[test]
 fn no_certified_rival_of_a_listed_block_is_read_although_the_recoverys_commit_is_missing() {
     let (archive, _folder) = archive_of(&chain(&[1, 2]));
