@@ -20,6 +20,9 @@ Honest validators now copy no forgery before the draft, so counting holders mean
 **What we had missed.** Two kinds of block have no proof: those of versions 1 and 2, and those before the hole in a standstill's log, which must be copied before the draft. We first kept the old rule for them, but any liar can say that it stands still, and send a draft.
 So they are copied on one member's word only if the validator's operator starts it with `--trust-backups`. We tried not to count such a validator as a holder, but it bears the blocks out for the next laggard, and forgets at a restart how it got them. So the option is that member's word for them.
 
+A validator also knew of replaced keys only from its checkpoint or its peers, and not from its own file `epochs`. Restored without a checkpoint, it copied a lone holder's blocks within a second, and `propose` then counted it as a holder.
+The process test had passed only by proposing sooner than that, and failed on a loaded machine. The validator now heeds that file, and the test waits first.
+
 **What it costs.** Each stretch of replaced keys takes its source a few dozen reads of headers. A lone holder on release 0.8.0 cannot give the proof, and must be upgraded first. Backups that were taken at different times now need the option, if a third of the keys were replaced after them.
 
 An ancestry proves a block, and not the proposals under its certificate. A liar with a quorum of replaced keys can still pair a true block with false proposals, on which the laggard halts as before. An expected failure shows that.

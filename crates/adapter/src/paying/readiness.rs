@@ -100,6 +100,7 @@ impl Adapter {
                 let (_, latest) = timeout(ANSWER_WAIT, read).await.map_err(|_| silence())??;
                 newest.note(latest.height, began);
                 self.index.check_custody().and(self.sender.check_custody())?;
+                self.require_resumed(&latest)?;
                 if is_asked { self.require_commits(&latest, &mut newest, began).await } else { Ok(()) }
             };
             let verdict = check.await;
@@ -107,6 +108,15 @@ impl Adapter {
             if is_asked {
                 self.readiness.verdict.send_replace(Some((began, verdict)));
             }
+        }
+    }
+
+    fn require_resumed(&self, latest: &Header) -> Result<()> {
+        match latest.suspended().contains(self.options.member) {
+            true => Err(Kind::Paused.because(
+                "this member's accounts have been suspended since a loss, until it runs `switchyard member resume`",
+            )),
+            false => Ok(()),
         }
     }
 

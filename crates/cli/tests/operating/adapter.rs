@@ -46,10 +46,12 @@ fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
         waiting.join().unwrap().fails(503, "history_missing");
     });
     running.accept_gaps();
+    running.get("/v1/status").fails(503, "paused");
     let refusal = running.pay("in-flight", &order(2)).json(503);
     assert!(refusal.to_string().contains("until member 2 runs `switchyard member resume`"), "{refusal}");
     doomed.net.folder.resume_members();
     assert_eq!(running.pay("in-flight", &order(2)).json(200)["repeat"], false);
+    running.get("/v1/status").json(200);
     let restarted = start(&doomed, 3);
     restarted.accept_gaps();
     for ((adapter, from), cursor) in [(running, 2), (restarted, 3)].into_iter().zip(cursors) {

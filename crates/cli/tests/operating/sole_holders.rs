@@ -30,6 +30,8 @@ fn a_backup_that_one_member_holds_is_named_as_a_risk_and_copied_only_by_its_ance
 
     let (folder, propose) = (&doomed.net.folder, "recover propose decision.json --accept-loss");
     folder.await_status(|status| heights(status).iter().all(Option::is_some));
+    // They would have copied by then, if they were to.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     folder.run(propose).fails(3, "too few members hold it to rule out a forgery: 0.");
     let propose = format!("{propose} --trust-backups");
     assert_eq!(folder.run(&propose).done()["undone"]["sole_holders"], json!([0]));

@@ -24,7 +24,7 @@ const SURVEY_PATIENCE_MAX: Duration = Duration::from_secs(2);
 const WARNINGS_PER_VALIDATOR_MAX: usize = 8;
 const TEXT_CHARS_MAX: usize = 300;
 
-/// Show whether the network is idle, settling or stalled, and why. Exits with 0 only if a transfer could settle
+/// Show whether the network is idle, settling or stalled, and why. Exits with 0 only if it could commit a transfer
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

@@ -115,7 +115,8 @@ impl Http {
         assert!(ran.status.success(), "{ran:?}");
         let is_ready = |_| {
             std::thread::sleep(Duration::from_millis(50));
-            self.get("/v1/status").status == 200
+            let status = self.get("/v1/status");
+            status.status == 200 || status.body.contains("accounts have been suspended")
         };
         assert!((0..2000).any(is_ready), "after `{command}`: {}", self.get("/v1/status").body);
     }

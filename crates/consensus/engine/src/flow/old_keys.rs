@@ -9,11 +9,17 @@ use crate::wire::{Landmark, Offer, Request, handoffs_in};
 const ANCESTRY_WIRE: u16 = 9;
 
 impl Core {
-    /// The furthest that this validator knows the chain that stands.
+    /// The furthest that this validator knows the chain that stands. After a loss of disks, only its record may show the new keys.
     pub(super) fn furthest_epochs(&self) -> &EpochChain {
         let (proved, recovered) =
             (self.proved_epochs(), self.lineages.ahead(&self.chain.epochs, self.chain.position()));
-        recovered.filter(|its| proved.has_missed_a_recovery_of(its)).unwrap_or(proved)
+        let leads_on = |recorded: &&EpochChain| {
+            recorded.current().epoch > proved.current().epoch
+                && recorded.has_era(proved.current().era())
+                && !proved.has_missed_a_recovery_of(recorded)
+        };
+        let known = self.lineages.remembered.as_ref().filter(leads_on).unwrap_or(proved);
+        recovered.filter(|its| known.has_missed_a_recovery_of(its)).unwrap_or(known)
     }
 
     /// Whether a certificate of this validator's epoch needs the word of present members.
