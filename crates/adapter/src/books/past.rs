@@ -53,12 +53,18 @@ impl Adapter {
         self.begin_after(writer, &oldest).await.map(|()| true)
     }
 
+    /// The oldest block after which the chain can be read. A header alone does not show that, since validators keep those of
+    /// their last blocks in memory.
     async fn oldest_header_after(&self, mut pruned: Height) -> Result<Header> {
         let client = self.client.without_the_silent();
         let mut oldest = client.latest_header().await?;
         while pruned.next() < oldest.height {
             let middle = Height(pruned.0.midpoint(oldest.height.0));
-            match unless_pruned(client.header(middle).await)? {
+            let header = async {
+                client.block(middle.next()).await?;
+                client.header(middle).await
+            };
+            match unless_pruned(header.await)? {
                 Some((header, _)) => oldest = header,
                 None => pruned = middle,
             }

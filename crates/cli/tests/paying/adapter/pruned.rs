@@ -131,6 +131,19 @@ fn on_a_network_that_prunes_at_once_an_adapter_goes_on_with_the_archive_or_one_c
     assert_eq!(calendar.balance(3), OPENING + 5);
 }
 
+/// Validators that have not restarted still prove the headers of their last blocks, even of pruned ones.
+#[test]
+fn one_command_accepts_all_that_a_quiet_network_has_just_pruned() {
+    let net = crate::pruned::pruning_net(switchyard_types::FormatVersion::NEWEST);
+    (0..5).for_each(|_| drop(net.folder.run("transfer --from 8 --to 9 --amount 1").done()));
+    crate::pruned::prune(&net.folder);
+    // The last snapshot may still prune more, and a gap that grows needs another command.
+    std::thread::sleep(Duration::from_secs(3));
+    let adapter = super::start_adapter(&net.folder, 2, "a");
+    adapter.accept_gaps();
+    adapter.pay("new", &rent()).json(200);
+}
+
 fn prune_behind_the_archive(calendar: &mut Calendar, height: &Value) {
     let await_archive = |calendar: &Calendar, name: &str| {
         calendar.run(&format!("transfer --from 8 --to 9 --amount 1 --name {name}")).done();
