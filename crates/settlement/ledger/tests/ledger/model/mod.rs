@@ -419,9 +419,11 @@ impl Model {
         let is_own =
             |change: &&KeyChange| actors.iter().any(|(actor, _)| *actor == Scope::Account(change.id));
         let own = Vec::from_iter(self.key_changes.iter().filter(is_own));
-        let was_lost =
-            |id| own.iter().any(|its| (its.id, its.old) == (id, *key) && born <= its.time + 5 * SECOND);
-        own.iter().any(|its| its.is_return && its.new == *key && (born < its.time || was_lost(its.id)))
+        let was_lost = |back: &KeyChange| {
+            let last = own.iter().rfind(|its| (its.id, its.old) == (back.id, *key));
+            last.is_some_and(|its| its.time <= back.time && born <= its.time + 5 * SECOND)
+        };
+        own.iter().any(|its| its.is_return && its.new == *key && (born < its.time || was_lost(its)))
     }
 
     fn is_spent(&self, key: PublicKey) -> bool {
