@@ -752,6 +752,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
 - [Drilling version 3](checks/drilling-version-3.md)
+- [Losses in version 5](checks/losses-in-version-5.md)
 - [Random certificates beside OpenSSL](checks/certificates-beside-openssl.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
