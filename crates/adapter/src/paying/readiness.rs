@@ -88,12 +88,22 @@ impl Adapter {
                 let (_, (generation, latest)) = timeout(ANSWER_WAIT, read).await.map_err(|_| silence())??;
                 newest.note(latest.height);
                 self.index.check_custody().and(self.sender.check_custody())?;
+                self.require_resumed(&latest)?;
                 if is_asked { self.require_commits(generation, &latest, &mut newest).await } else { Ok(()) }
             };
             let verdict = check.await;
             if is_asked {
                 self.readiness.verdict.send_replace(Some((began, verdict)));
             }
+        }
+    }
+
+    fn require_resumed(&self, latest: &Header) -> Result<()> {
+        match latest.suspended().contains(self.options.member) {
+            true => Err(Kind::Paused.because(
+                "this member's accounts have been suspended since a loss, until it runs `switchyard member resume`",
+            )),
+            false => Ok(()),
         }
     }
 
