@@ -37,3 +37,5 @@ The test of a sole holder was too weak, and now waits before it proposes. This c
 
 No real process sealed more than 128 blocks. Bookmarks of 0.8.0 were not tried after two losses on pruned history, and no liar ran as a real process.
 `status` still exits with 0 while every member is suspended, and says so on a line of its own. The scripts and fixtures wait for that exit status before they resume.
+
+`the_drafter_waits_for_a_slow_survivor` failed once on a loaded machine, after more than a minute. Our time limit ended that run before it printed why, and 19 further runs passed. So that failure is not traced. The test replaces no key, so this check's change to the engine does not act in it.
