@@ -31,7 +31,7 @@ The file `orders` proves keys that wait for their epoch, and the commands that c
 - Leavers that are down must retire first, since the quorums in between may need those that run.
 
 **Cost.** A loss that keeps keys takes a restart of those validators, up to 3 s more, and one more handoff in every later receipt.
-A checker that shares no more than f keys with the members that are left needs the new checkpoint, where approvals used to move it. It gives no fresh answer until then, and an archiver in that state does not warn its readers.
+A checker that knows too few of the keys that are left needs the new checkpoint, where approvals used to move it. It gives no fresh answer until then, and an archiver in that state does not warn its readers.
 
 **Why the assumptions remain.** In each case two runs leave the same survivors, and one of them must be allowed to recover.
 
@@ -42,3 +42,20 @@ A checker that shares no more than f keys with the members that are left needs t
 | A quorum of the backup's keys survives, and few lie | Without them a checker that knows only those keys cannot tell the members from strangers. |
 | A member knows its orders | A freeze was given and all its proofs were lost, or it was never given. |
 | Nobody holds a quorum of a checker's keys | Thieves can send exactly what a network that never replaced those keys would. |
+
+## A check by a model that did not write this
+
+**The rule as first built forked.** It demanded more than f seals by the checker's present keys. But whenever a certificate has no more than f of those, the other present members are a quorum.
+So the checkers that it left "stuck" were just those that could go on. Three undone newcomers among four gave receipts at height 247 while the chain that stood was at 12, and nobody lied. Release 0.8.0 halted them.
+
+| Option | Verdict |
+|---|---|
+| Rely on newcomers to stay off | It is weaker than 0.8.0, and one reboot breaks it. |
+| Believe approvals again | A dropped decision would again serve thieves of replaced keys. |
+| Halt on approvals, without going over | Those thieves could halt the whole network. |
+| Believe approvals together with a quorum of the members that the decision leaves, by keys that the checker knows and counts | Chosen. Thieves can neither change keys nor shrink the set first. |
+
+That choice has a price which no rule avoids. Either the founders have carried the loss out, or it was dropped and they all lie. The newcomers hear the same in both runs, and must halt in the first.
+So the assumption that few of the members whom a loss leaves lie covers every loss that was approved.
+
+**The five proofs hold,** and each assumption is one that the design set out with. The last proves less than the manual claimed, since it needs the honest validators to be silent. See [the other check](what-a-quorum-of-old-keys-can-do.md#a-check-by-a-model-that-did-not-write-this).

@@ -24,7 +24,7 @@ Again the checker receives the same bytes. Demanding a checkpoint only moves E f
 
 ## What the proofs do not cover
 
-Both need a whole quorum, and silence from everybody else. Each case with less has been fixed.
+Both need a whole quorum, and silence from everybody else. These cases with less have been fixed, and [one has not](#a-check-by-a-model-that-did-not-write-this).
 
 | Case | Fix |
 |---|---|
@@ -53,3 +53,15 @@ ran out between the two, and the client answered although it had just been told 
 
 A recovery without loss takes payments at once, so in those 7 s such a client can also miss a payment on the new chain. And a look that waits 15 s, because more validators than can be faulty accept a connection and stay silent, may rest on a reply from its start.
 Both still take a quorum of old machines that run on.
+
+## A check by a model that did not write this
+
+Both proofs hold. The last seconds are no impossibility, since a look for every answer would close them. They still take a quorum of old machines, they are no longer than in 0.8.0, and the promises now state them.
+`recover submit` counted its 7 s from when it first needed restarts, which can be before any client may go over. It now counts from the confirmation.
+
+**"One honest validator within reach" was untrue for clients.** A new client's first look took in a validator's handoffs only if the members had changed, and not if their keys had. So three validators with replaced keys
+gave a stale balance in six of six reads, and a receipt, while the honest fourth answered every question. The look now takes in any later era.
+
+**One avoidable part remains.** If the thieves first show a handoff of their own, the client follows that, and takes the honest validator's rival handoff for a lie. It cannot know which is true, but it could refuse both, as a new machine does.
+That was not built. Survivors of a true loss show such a rival too until the loss is confirmed, and for good if its drafter knew nothing of their keys. A client would thus need a state that it enters and leaves correctly in each of those cases, in every call.
+The case has an expected failure and is a known issue.

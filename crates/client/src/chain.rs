@@ -396,9 +396,11 @@ impl Chain {
             let (before, is_last) = (theirs.current().epoch, handoffs.epoch().0 >= page.epoch);
             let is_passed = |recovery| self.epochs.read().handoffs().has_passed(recovery);
             if is_last && handoffs.iter().filter_map(Handoff::recovery).all(is_passed) {
-                // A new client's first look ends here. It must not go on counting the founders if the members have changed.
+                // A new client's first look ends here. It must not go on counting the founders if members or keys have changed.
                 let newest = handoffs.last().and_then(|newest| Epoch::after(&newest.header));
-                if newest.is_some_and(|newest| newest.committee() != self.seats.get()) {
+                if newest
+                    .is_some_and(|its| its.era() != self.current_era() || its.committee() != self.seats.get())
+                {
                     handoffs.iter().try_for_each(|handoff| self.extend(handoff)).ok();
                 }
                 break;

@@ -37,38 +37,47 @@ impl EpochChain {
         };
         let first = self.missed_recoveries(theirs).find(supersedes_own);
         let Some(first) = first.or_else(|| self.missed_recoveries(theirs).next_back()) else { return false };
-        let reinstated = decision.map_or(&[][..], |its| self.leavers_reinstated_by(its, theirs));
+        let approved = decision.and_then(|its| Some((&its.motion, self.recovery_approved_by(its, theirs)?)));
+        // Those leavers are members of that chain, and count among those of whom few may lie.
+        let reinstated = approved.and_then(|(its, _)| its.undone.signed_seats()).map_or(&[][..], |its| its);
+        let is_known = |member: ValidatorId, key: &PublicKey| {
+            self.current().keys.get(member.index()) == Some(key)
+                && (self.current().committee().has(member) || reinstated.contains(&member))
+        };
         let is_retired = |member: ValidatorId, key: &PublicKey| {
-            let last = self.current().keys.get(member.index());
-            let counts =
-                last == Some(key) && (self.current().committee().has(member) || reinstated.contains(&member));
-            !counts && self.has_listed_as(Role::Validator, member, key)
+            !is_known(member, key) && self.has_listed_as(Role::Validator, member, key)
+        };
+        // A loss that undoes many admissions may leave too few of the present members to outnumber this chain's liars.
+        let are_left_by_decision = |signers: &Signers| {
+            approved.is_some_and(|(decision, recovery)| {
+                let sealing = theirs.signers(recovery.header.epoch).expect("it was checked");
+                let leavers = decision.loss().map_or_else(Vec::new, |loss| loss.salvage.leavers);
+                let stays = |member: &ValidatorId| leavers.iter().all(|its| its.member != *member);
+                signers.epoch >= sealing.epoch
+                    && signers.model == sealing.model
+                    && signers.committee().validators().eq(sealing.committee().validators().filter(stays))
+            })
         };
         let confirms = |Handoff { header, certificate }: &Handoff| {
             let signers = theirs.signers(header.epoch).expect("it was checked");
-            let sealers = certificate.signatures.iter().map(|(sealer, _)| *sealer);
-            let unretired = sealers.filter(|its| !is_retired(*its, &signers.keys[its.index()]));
-            unretired.count() >= signers.quorum() && self.has_honest_sealer(theirs, header.epoch, certificate)
+            let seals = || certificate.signatures.iter().map(|(its, _)| (*its, &signers.keys[its.index()]));
+            let unretired = seals().filter(|(sealer, key)| !is_retired(*sealer, key)).count();
+            let known = seals().filter(|(sealer, key)| is_known(*sealer, key)).count();
+            unretired >= signers.quorum() && self.has_honest_sealer(theirs, header.epoch, certificate)
+                || known >= signers.quorum() && are_left_by_decision(&signers)
         };
         theirs.handoffs().after(first.header.epoch).iter().any(confirms)
     }
 
-    /// The leavers to whom the present members have given their seats back, by the decision for a recovery of `theirs`. They
-    /// are members of that chain, and count among those of whom few may lie.
-    fn leavers_reinstated_by<'a>(
+    /// The recovery of `theirs` that this decision has made, if more of the present members than can lie have approved it.
+    fn recovery_approved_by<'a>(
         &self,
-        approved: &'a Approved<Decision>,
-        theirs: &Self,
-    ) -> &'a [ValidatorId] {
+        approved: &Approved<Decision>,
+        theirs: &'a Self,
+    ) -> Option<&'a Handoff> {
         let Approved { motion, approvals } = approved;
-        let is_believed = |seats: &&Vec<_>| {
-            !seats.is_empty()
-                && self
-                    .missed_recoveries(theirs)
-                    .any(|recovery| self.is_given_up_by(motion, theirs, recovery))
-                && self.has_honest_approver(motion, approvals)
-        };
-        motion.undone.signed_seats().filter(is_believed).map_or(&[], |seats| seats)
+        let recovery = self.missed_recoveries(theirs).find(|its| self.is_given_up_by(motion, theirs, its))?;
+        self.has_honest_approver(motion, approvals).then_some(recovery)
     }
 
     /// Whether more members than can lie have consented to a `recovery` of `theirs`, with keys that are still theirs here: by

@@ -97,7 +97,7 @@ impl EpochChain {
     }
 
     /// `decision` is the one that a holder of `theirs` shows for its newest recovery. From version 5 on it only says which
-    /// leavers are members again. Before that a loss could go back to replaced keys for good, so its approvals are enough.
+    /// members it leaves. Before that a loss could go back to replaced keys for good, so its approvals are enough.
     pub fn precedence(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
         match self.current().version < FormatVersion::V5 {
             true => self.precedence_by_consent(theirs, decision),

@@ -184,11 +184,9 @@ fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced
     honest.processes.kill_all();
 
     thieves.start_all();
-    let forged = number(&thieves.folder.run("transfer --from 0 --to 1 --amount 1").done()["height"]);
+    thieves.folder.run("transfer --from 0 --to 1 --amount 1").done();
     let (new, home) = (ValidatorId(3), thieves.folder.path("validator-3"));
     thieves.processes.kill(new);
-    // Until its peers miss it, `status` gives the height that they last heard from it.
-    thieves.folder.await_status(|status| status["validators"][3]["height"].is_null());
     fs::remove_dir_all(home.join("data")).unwrap();
     ["mark", "epochs"].iter().for_each(|file| _ = fs::remove_file(home.join(file)));
     thieves.folder.write("checkpoint.json", &honest.folder.read("checkpoint.json"));
@@ -196,11 +194,15 @@ fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced
     let refuses = |thief| {
         thieves.folder.read("validator-3/log").contains(&format!("validator {thief} shows is not its key"))
     };
+    // Only its own word counts. Without that, `status` gives the height that a peer last heard from the killed process.
+    let own_height = || {
+        let status = thieves.folder.await_status(|status| status["validators"][3]["answered"] == true);
+        number(&status["validators"][3]["height"])
+    };
     // The thieves dial again many times in this span.
     let (began, mut refused_all) = (Instant::now(), None::<Instant>);
     while refused_all.is_none_or(|since| since.elapsed() < PATIENCE) {
-        let height = thieves.folder.run("status").json["validators"][3]["height"].as_u64();
-        assert!(height < Some(forged), "it has copied the thieves' chain");
+        assert_eq!(own_height(), 0, "it has copied the thieves' chain");
         refused_all = refused_all.or_else(|| (0..3).all(refuses).then(Instant::now));
         assert!(refused_all.is_some() || began.elapsed() < PATIENCE, "it has not refused every thief");
         std::thread::sleep(Duration::from_millis(50));
@@ -209,4 +211,27 @@ fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced
     (0..3).for_each(|thief| thieves.processes.kill(ValidatorId(thief)));
     (0..3).for_each(|member| honest.processes.start(ValidatorId(member)).unwrap());
     honest.folder.await_status(|status| status["validators"][3]["state"] == "voting");
+}
+
+/// A known issue. Thieves of three founding keys run at those members' addresses, and have ended an epoch of their own. The
+/// client hears them before the honest validator 3.
+#[test]
+#[should_panic(expected = "the thieves are believed")]
+fn known_bug_a_client_that_has_followed_thieves_takes_an_honest_validator_for_a_liar() {
+    let spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+    let [mut honest, mut thieves] = [(); 2].map(|()| Net::write(&spec));
+    honest.start_all();
+    (0..3).for_each(|member| replace_key(&mut honest, ValidatorId(member)));
+    honest.processes.kill_all();
+    thieves.start_all();
+    replace_an_operator_key(&thieves.folder);
+    thieves.processes.kill(ValidatorId(3));
+    thieves.folder.with_client(async |client, _| {
+        let client = client.with_timeout(PATIENCE);
+        client.account(AccountId(1), None).await.unwrap();
+        honest.processes.start(ValidatorId(3)).unwrap();
+        honest.folder.await_status(|status| status["validators"][3]["answered"] == true);
+        tokio::time::sleep(switchyard_client::RECOVERY_NOTICE).await;
+        assert!(client.account(AccountId(1), None).await.is_err(), "the thieves are believed");
+    });
 }

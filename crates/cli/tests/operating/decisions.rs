@@ -815,3 +815,44 @@ fn a_loss_keeps_a_key_that_only_the_proof_of_its_order_shows() {
     doomed.restore(&[0]);
     await_voters(&doomed);
 }
+
+/// Validator 3 misses a loss, and validator 2 falls silent after it has sealed that.
+fn after_a_sealer_has_fallen_silent() -> Doomed {
+    let mut doomed = Doomed::start();
+    doomed.recover(&[0, 1, 2]);
+    doomed.pay(2);
+    doomed.net.processes.kill(ValidatorId(2));
+    doomed
+}
+
+#[test]
+fn a_member_that_has_missed_a_recovery_makes_up_for_a_silent_sealer() {
+    let mut doomed = after_a_sealer_has_fallen_silent();
+    doomed.net.processes.start(ValidatorId(3)).unwrap();
+    doomed.net.folder.await_status(|status| status["voters"] == 3);
+    doomed.pay(3);
+    assert_eq!(doomed.run("balance 1 --validator 3").done()["balance"], 1006);
+}
+
+/// Two validators are no quorum, so their word does not make the new machine copy.
+#[test]
+fn a_new_machine_of_a_member_that_has_missed_a_recovery_waits_for_a_decision_without_the_silent_sealer() {
+    let mut doomed = after_a_sealer_has_fallen_silent();
+    let Net { folder, processes } = &mut doomed.net;
+    fs::remove_dir_all(folder.path("validator-3/data")).unwrap();
+    ["mark", "epochs"].iter().for_each(|file| _ = fs::remove_file(folder.path("validator-3").join(file)));
+    processes.start(ValidatorId(3)).unwrap();
+    let row =
+        || folder.await_status(|status| status["validators"][3]["answered"] == true)["validators"][3].take();
+    row();
+    // It listens for 3 s in any case.
+    std::thread::sleep(Duration::from_secs(5));
+    let waiting = row();
+    assert!(waiting["height"] == 0 && waiting["detail"].to_string().contains("copies no chain"), "{waiting}");
+
+    assert_eq!(folder.run("recover propose second.json").done()["accepts_loss"], false);
+    approve_with(&doomed, "second.json", &["--member 0", "--member 1", "--member 3"]);
+    doomed.run("recover submit second.json").done();
+    doomed.pay(3);
+    assert_eq!(doomed.run("balance 1 --validator 3").done()["balance"], 1006);
+}

@@ -127,6 +127,20 @@ fn new_key(next: &mut EpochConfig, member: usize) {
     next.validators[member] = SecretKey::from_seed(&[9 + member as u8; 32]).public_key();
 }
 
+/// Only the distant validator knows of the change, as if thieves of the founding keys sat at the other addresses.
+#[tokio::test(start_paused = true)]
+async fn one_honest_validator_shows_a_new_client_a_retirement_or_a_new_key() {
+    tick_while_idle();
+    let changes: [fn(&mut EpochConfig); 2] = [|next| next.retire(ValidatorId(0)), |next| new_key(next, 0)];
+    for change in changes {
+        let net = three_blocks(&[MissedRecovery; 6]);
+        net.move_away(6, Duration::from_millis(500));
+        change_the_epoch(&net, change);
+        net.client.latest_account(AccountId(0), switchyard_client::Proofs::Skipped).await.ok();
+        assert!(!net.client.epochs().handoffs().is_empty(), "it still goes by the founding keys");
+    }
+}
+
 /// The nearest validator hides the change, and the client's last look still covers its answers.
 #[tokio::test(start_paused = true)]
 async fn a_running_client_misses_no_retirement_and_no_new_key() {

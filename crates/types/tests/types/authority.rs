@@ -263,6 +263,30 @@ fn a_leavers_seal_counts_only_if_the_members_have_given_its_seat_back() {
     assert_eq!([members([]), members([2]), members([3])].map(is_believed), [false, false, true]);
 }
 
+/// The four founders are no more than may lie among thirteen, and the nine newcomers are a quorum.
+#[test]
+fn a_quorum_of_the_members_that_an_approved_loss_leaves_moves_the_undone_newcomers() {
+    let grown = (0..9).fold(founded(), |chain, _| chain.with_newcomer());
+    let mut decision = founded().loss_of(&grown);
+    decision.undone.member_sets = vec![members(0..13).into_iter().collect()];
+    (decision.undone.version, decision.undone.validator_keys) = (Some(FormatVersion::V5), members(0..4));
+    let is_believed = |checker: &History, theirs: &History, approvers: u16| {
+        let generation = Generation::first(checker.epochs.network());
+        let approve = |member| (member, decision.approve(generation, &KEYS.key(TestKey::Operator(member))));
+        let approvals = members(0..approvers).into_iter().map(approve).collect();
+        checker.epochs.gives_way_to(&theirs.epochs, Some(&Approved { motion: decision.clone(), approvals }))
+    };
+    let recovered = founded().recovered(&decision).sealed_by(0..3);
+    assert_eq!([4, 5].map(|approvers| is_believed(&grown, &recovered, approvers)), [false, true]);
+
+    // A thief of member 2's old key is needed for the quorum. It gains nothing by retiring the others.
+    let rekeyed = grown.with_new_keys([2]);
+    let retire =
+        |chain: History, member| chain.changed(|next| next.retire(ValidatorId(member))).sealed_by(0..3);
+    let shrunk = retire(retire(recovered.clone(), 3), 2).changed(|_| ());
+    assert_eq!([recovered, shrunk].map(|its| is_believed(&rekeyed, &its, 13)), [false, false]);
+}
+
 /// The checker knows no key of the forged chain's second epoch, so it has seen none of them retired.
 #[test]
 fn thieves_gain_nothing_by_changing_to_keys_that_a_checker_has_never_seen() {

@@ -37,12 +37,14 @@ pub async fn run(
         findings.require_approved(approved, later)?;
     }
     let mut summonses = Summonses::new(client, approved, later, findings.newest_lost());
-    let (mut deadline, mut reached, mut done_at) =
-        (Instant::now() + asking.net.timeout, findings.epoch(), None);
+    let (mut deadline, mut reached) = (Instant::now() + asking.net.timeout, findings.epoch());
+    let (mut done_at, mut recovered_at) = (None, None);
     loop {
         let is_carried_out = findings.has_carried_out(decision);
         let is_recovered = is_carried_out && findings.is_ready_for_payments();
         let needs_restarts = is_carried_out && !is_recovered && findings.needs_restarts(decision);
+        // A client goes over only once the loss is confirmed, which may be long after the restarts were first needed.
+        recovered_at = recovered_at.or(is_recovered.then(Instant::now));
         if is_recovered || needs_restarts {
             let since = *done_at.get_or_insert(Instant::now());
             let patience_ends = deadline.min(since + STRAGGLERS_WAIT_MAX);
@@ -53,9 +55,9 @@ pub async fn run(
                 findings.missing_outcome(decision)
             });
             if awaited.iter().all(|its| asking.without.contains(its)) || Instant::now() > patience_ends {
-                if !is_recovered {
+                let Some(since) = recovered_at.filter(|_| is_recovered) else {
                     return Err(restarts_needed(&findings));
-                }
+                };
                 // Until then, a running client may still believe old machines.
                 tokio::time::sleep_until(since + switchyard_client::RECOVERY_NOTICE).await;
                 return Ok(findings);

@@ -193,3 +193,37 @@ fn a_leaver_comes_back_only_if_the_members_sign_that() {
     folder.run("recover submit undo.json --checkpoint checkpoint.json").done();
     assert_eq!(folder.run("member list").done()["members"][3]["retired"], false);
 }
+
+/// The newcomers are a quorum, and they know only one of the founders as a member, which may be their liar.
+#[test]
+fn a_quorum_of_undone_newcomers_halts_and_their_client_goes_over() {
+    let (net, runtime) = (&mut Net::of(2, 1000), Runtime::new().unwrap());
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    net.processes.kill_all();
+    let paths = |validator| [format!("validator-{validator}/data"), format!("backup-{validator}")];
+    (0..2).map(paths).for_each(|[data, backup]| copy(&net.folder, &data, &backup));
+    net.start_all();
+    (2..5).for_each(|newcomer| admit(net, newcomer));
+    net.folder.run("member now --retire 1 --successor 0").done();
+    eventually(|| !net.processes.reap().is_empty());
+    net.folder.run("transfer --from 0 --to 1 --amount 500").done();
+    let network = Network::load(&net.folder.path("")).unwrap();
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let client = runtime.block_on(async { Client::new(network, options).unwrap() });
+    let balance = || runtime.block_on(client.account(AccountId(1), None)).unwrap().1.balance;
+    assert_eq!(balance(), 1501);
+
+    net.processes.kill_all();
+    for [data, backup] in (0..2).map(|validator| paths(validator).map(|name| net.folder.path(name))) {
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
+    }
+    start(net, &[0, 1]);
+    let propose = "recover propose undo.json --accept-loss --next-account 1000 --keep-seat 1";
+    eventually(|| net.folder.run(propose).exit == 0);
+    approve(&net.folder, "undo.json", &[0, 1, 2, 3, 4]);
+    net.folder.resumes_members = false;
+    net.folder.run("recover submit undo.json --checkpoint recovered.json").done();
+    start(net, &[2, 3, 4]);
+    eventually(|| (2..5).all(|its| net.folder.path(format!("validator-{its}/data/given-up")).exists()));
+    assert_eq!(balance(), 1001);
+}

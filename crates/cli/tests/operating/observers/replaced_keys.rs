@@ -63,10 +63,9 @@ fn one_sources_poor_copy_of_a_decision_does_not_keep_an_observer_from_halting() 
     observer.await_exit().fails(2, "a recovery has given up");
 }
 
-/// A known issue. Only replaced keys seal and approve the loss, as their thieves could. Validator 3 was away. The
-/// reader asks the validators too, and may notice or not.
+/// A known issue. Only replaced keys seal and approve the loss, as their thieves could. Validator 3 was away.
 #[test]
-#[should_panic(expected = "the reader, [false, false, ")]
+#[should_panic(expected = "[false, false, false] have noticed")]
 fn known_bug_nobody_notices_a_loss_whose_drafter_knew_nothing_of_the_later_keys() {
     let (mut doomed, restored) = (Doomed::start(), &ALL[..3]);
     let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
@@ -88,6 +87,8 @@ fn known_bug_nobody_notices_a_loss_whose_drafter_knew_nothing_of_the_later_keys(
     let (deadline, given_up) =
         (Instant::now() + Duration::from_secs(4), doomed.net.folder.path("validator-3/data/given-up"));
     await_that("both halt", || archiver.has_ended() && given_up.exists() || Instant::now() > deadline);
+    // The reader would go by whichever it hears first, the recovery or validator 3's later keys. This leaves it the archive.
+    doomed.net.processes.kill_all();
     let noticed = [archiver.has_ended(), given_up.exists(), doomed.run(&format!("{RECEIPT} n2")).exit != 0];
     assert!(noticed == [true; 3], "of the archiver, the validator and the reader, {noticed:?} have noticed");
 }
