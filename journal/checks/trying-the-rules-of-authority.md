@@ -30,6 +30,7 @@ Holding either side back for 0.7 s decided the result in six of six runs. The te
 ## The changed tests
 
 Those of decisions, keys and looks are as strict as before, or test a rule that has changed on purpose. Tests that go back to replaced keys are pinned to version 4, which alone does that.
+The two tests of a standstill before new keys now start their validators with `--trust-backups`, as an operator now must.
 The test of a missed retirement had lost its six unaware validators, and a new test has them again for a new client.
 
 ## Not tried
