@@ -752,6 +752,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
 - [Drilling version 3](checks/drilling-version-3.md)
+- [Losses in version 5](checks/losses-in-version-5.md)
 - [Random certificates beside OpenSSL](checks/certificates-beside-openssl.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
@@ -761,6 +762,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Small tests for large loads](checks/small-tests-for-large-loads.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
+- [The adapter's new rules](checks/the-adapter-s-new-rules.md)
 - [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
 - [The check of the promises on the final code of 0.5.0](checks/the-eighth-check.md)
 - [The check of the promises on the first version](checks/the-last-check.md)
@@ -794,6 +796,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Trying to pay twice](checks/trying-to-pay-twice.md)
 - [Trying version 4 and the fixes beside it](checks/trying-version-4.md)
 - [Upgrading a network of 0.6.0](checks/upgrading-a-network-of-0.6.0.md)
+- [Version 5 for payers and issuers](checks/version-5-for-payers.md)
 - [Ways left to pay twice](checks/ways-left-to-pay-twice.md)
 - [What the first liars broke](checks/facing-liars.md)
 - [What the large drills found](checks/what-the-large-drills-found.md)
