@@ -792,6 +792,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Trying the fixes of 0.8.0](checks/trying-0-8.md)
 - [Trying the new snapshots, downloads and log](checks/trying-snapshots-and-downloads.md)
 - [Trying the read path](checks/trying-the-read-path.md)
+- [Trying the rules of authority](checks/trying-the-rules-of-authority.md)
 - [Trying to make the adapter pay twice](checks/adapter-trial.md)
 - [Trying to pay twice](checks/trying-to-pay-twice.md)
 - [Trying version 4 and the fixes beside it](checks/trying-version-4.md)
