@@ -797,6 +797,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Trying to pay twice](checks/trying-to-pay-twice.md)
 - [Trying version 4 and the fixes beside it](checks/trying-version-4.md)
 - [Upgrading a network of 0.6.0](checks/upgrading-a-network-of-0.6.0.md)
+- [Upgrading a network of 0.8.0](checks/upgrading-a-network-of-0.8.0.md)
 - [Version 5 for payers and issuers](checks/version-5-for-payers.md)
 - [Ways left to pay twice](checks/ways-left-to-pay-twice.md)
 - [What the first liars broke](checks/facing-liars.md)
