@@ -773,6 +773,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The check of the promises on version 0.5, on separate machines](checks/the-seventh-check.md)
 - [The check of the promises on version 0.5](checks/the-sixth-check.md)
 - [The checker learns version 4](checks/the-checker-learns-version-4.md)
+- [The checker learns version 5](checks/the-checker-learns-version-5.md)
 - [The closing check of 0.8.0](checks/the-closing-check-of-0-8.md)
 - [The eleventh check](checks/the-eleventh-check.md)
 - [The fifteenth check](checks/the-fifteenth-check.md)
