@@ -12,7 +12,7 @@ The authors' own edits held no excuse. Two were too loose. One took only the low
 
 ## What ran
 
-Nineteen long runs judged 417,345 answers under all four protocols, through 42 losses, on four debug builds from before the last fixes. Two had a liar, two pruned, and four began under 0.8.0, of which two activated version 5.
+Twenty long runs judged 441,018 answers under all four protocols, through 43 losses, on four debug builds from before the last fixes. Two had a liar, two pruned, and four began under 0.8.0, of which two activated version 5.
 The machine's load was between 70 and 400 on 32 cores. No run showed a fork, a double payment, a wrong balance or a receipt that was lost outside an accepted loss. The judge caught all 2,122 planted lies.
 
 ## The failed checks
@@ -25,7 +25,7 @@ The machine's load was between 70 and 400 on 32 cores. No run showed a fork, a d
 | A second decision ended in `not_stalled`. | The checker. Two empty validators had caught up late, and had sealed the first decision. |
 | Receipts named blocks from 8 to 310 beyond a lost chain's recorded end, in three runs. | The load. The followers had fallen behind, and the allowance of seven blocks stays. |
 | Reading the whole chain back took over a minute, and observers took over 25 s to catch up. | Probably the load, which was about 200 or more at those times. |
-| Adapters answered `unknown` for up to five minutes after recoveries. So feeds and letters came late, and a gap was not named. One standby took just over 15 s. | Probably the load. Their indexes were behind the chain, and gained slowly or not at all. A run with the same seed under less load missed only the gap's name. **Nobody has compared their speed with that of 0.8.0.** |
+| Adapters answered `unknown` for up to five minutes after recoveries. So feeds and letters came late, and a gap was not named. One standby took just over 15 s. | Probably the load. Their indexes were behind the chain, and gained slowly or not at all. A run with the same seed under less load missed only the gap's name. At a load of about 80, they came back within about 15 s of each of four recoveries. On an idle network, a new adapter read 2,182 blocks in 0.9 s, and one of 0.8.0 in 0.8 s. Nobody has compared the two on starved processors. |
 
 ## The checker's own faults
 
