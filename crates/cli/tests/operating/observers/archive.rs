@@ -451,8 +451,8 @@ fn an_archive_tells_a_holds_payer_where_to_find_its_accept() {
     let id = accept["id"].as_str().unwrap();
     let ask = |account| folder.run(&format!("receipt --from {account} --id {id} --archive vault"));
     ask(3).done();
-    folder.run(&format!("receipt --from 2 --id {id}")).fails(1, "ask by account 3");
-    // The archive ends within the id's minute, so account 2 may have used the id too.
+    // The chain and the archive end within the id's minute, so account 2 may have used the id too.
+    folder.run(&format!("receipt --from 2 --id {id}")).fails(4, "ask by account 3");
     ask(2).fails(4, "ask by account 3");
     let stranger = ask(4).json;
     assert_eq!(stranger["error"], "unknown");
