@@ -23,6 +23,12 @@ We did not drop the estimate at once to the last sample, because peers that with
 
 **Promise S3 said too much.** An accept that was proposed in time can become final after a stall, so the promise now speaks of when it is first sent.
 
+## Found and not fixed
+
+**A stall at the end of a pilot.** A short search of seeded runs failed at `scripts/simulate.sh --seed 515 --validators 4`, as did a build from before these fixes. Validators 0, 1 and a liar seal the last block under `raft`, while 3 loses power.
+Only the liar forms the certificate. It then offers 0 and 1 a rival log in a far term, which they acknowledge. From then on the three honest validators agree on a rival last block, but only 3 will seal it.
+Nothing forks. The module `raft` and the rules for seals are those of release 0.8.0, whose simulator we did not run. A cure must keep a sealer of the last block from leaving its log, or bring the others back to it, and we had no time to prove one.
+
 ## Tried without a find
 
 | Trial | Result |
