@@ -209,6 +209,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A block skipped on a liar's word](bugs/a-block-skipped-on-a-liars-word.md)
 - [A branch's return counted against its head office's payment](bugs/a-return-counted-against-the-head-offices-payment.md)
 - [A busy processor is no queue](bugs/a-busy-processor-is-no-queue.md)
+- [A call that met a suspension and then expired](bugs/a-suspended-call-that-then-expired.md)
 - [A cancelled deal settled once its money had got an issuer](bugs/an-issuer-that-came-after-the-loss.md)
 - [A carried motion was `lapsed` to a member who submitted it too](bugs/a-carried-motion-called-lapsed.md)
 - [A catch-up skipped the further payers](bugs/a-catch-up-skipped-the-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
@@ -741,6 +742,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A check of the clocks' rules and of catching up](checks/clocks-and-catching-up.md)
 - [A payer's month](checks/a-payers-month.md)
 - [A reader of three fixes](checks/a-reader-of-three-fixes.md)
+- [A reading of the last fixes](checks/a-reading-of-the-last-fixes.md)
 - [A scripted year](checks/a-scripted-year.md)
 - [A second look at holds and deals](checks/a-second-look-at-holds-and-deals.md)
 - [A second reading of the fixes for wrong answers](checks/a-second-reading.md)

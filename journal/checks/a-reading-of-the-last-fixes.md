@@ -1,6 +1,6 @@
 # A reading of the last fixes
 
-**Result.** The new way to believe a recovery lets thieves of replaced keys and one liar use a dropped decision again. The ledger's late changes keep validators alike. Three changed tests ask for less than before.
+**Result.** The new way to believe a recovery lets thieves of replaced keys and one liar use a dropped decision again. That has since been cured. The ledger's late changes keep validators alike. Three changed tests ask for less than before.
 
 This is a model's check by reading, of the code at `1aab63b9`. The model wrote none of that code, and built and ran nothing.
 
@@ -25,6 +25,9 @@ The model of the design has no forged bases, and too few members for the new rul
 
 **The smallest cure** is one more condition in `are_left_by_decision`. The era that sealed the recovery must be the one that the checker's own chain has at `decision.epoch`.
 Undone newcomers that have missed two recoveries and are shown only the second decision would then not halt. Letting the decision sign its seats would cover them too, but changes signed bytes.
+
+That history was then reproduced as `thieves_cannot_choose_the_members_that_a_dropped_loss_leaves`, which failed first and passes with the cure.
+Undone newcomers that have missed two recoveries are a quorum of old machines that run on, until they get the new checkpoint.
 
 With that cure, a dropped loss serves only a quorum of the present keys of the members that it leaves. Assumption 3 excludes that, and now covers unused losses.
 

@@ -53,7 +53,10 @@ impl EpochChain {
                 let sealing = theirs.signers(recovery.header.epoch).expect("it was checked");
                 let leavers = decision.loss().map_or_else(Vec::new, |loss| loss.salvage.leavers);
                 let stays = |member: &ValidatorId| leavers.iter().all(|its| its.member != *member);
-                signers.epoch >= sealing.epoch
+                // No approval signs those members, and thieves can forge retirements before the recovery.
+                let era = |chain: &Self, epoch| chain.epoch_of_era(epoch).ok().map(Epoch::era);
+                era(self, decision.epoch) == era(theirs, sealing.epoch)
+                    && signers.epoch >= sealing.epoch
                     && signers.model == sealing.model
                     && signers.committee().validators().eq(sealing.committee().validators().filter(stays))
             })

@@ -289,6 +289,23 @@ fn a_quorum_of_the_members_that_an_approved_loss_leaves_moves_the_undone_newcome
     assert_eq!([recovered, shrunk].map(|its| is_believed(&rekeyed, &its, 13)), [false, false]);
 }
 
+/// Member 3 lies, and has the old keys of members 0 and 1. The loss was approved, and never used.
+#[test]
+fn thieves_cannot_choose_the_members_that_a_dropped_loss_leaves() {
+    let grown = founded().with_newcomer();
+    let mut decision = founded().loss_of(&grown);
+    decision.undone.member_sets = vec![members(0..5).into_iter().collect()];
+    decision.undone.version = Some(FormatVersion::V5);
+    let checker = grown.with_new_keys([0, 1]);
+    let retire = |chain: History, member| chain.changed(|next| next.retire(ValidatorId(member)));
+    let alone = retire(retire(retire(founded(), 2).sealed_by([0, 1, 3]), 1), 0);
+    let forged = alone.ended_after(decision.base.block, Some(&decision), |_| ());
+    let generation = Generation::first(checker.epochs.network());
+    let approve = |member| (member, decision.approve(generation, &KEYS.key(TestKey::Operator(member))));
+    let approved = Approved { approvals: members(0..5).into_iter().map(approve).collect(), motion: decision };
+    assert!(!checker.epochs.gives_way_to(&forged.epochs, Some(&approved)));
+}
+
 /// The checker knows no key of the forged chain's second epoch, so it has seen none of them retired.
 #[test]
 fn thieves_gain_nothing_by_changing_to_keys_that_a_checker_has_never_seen() {

@@ -66,10 +66,21 @@ impl History {
     }
 
     fn ended(&self, decision: Option<&Decision>, change: impl FnOnce(&mut EpochConfig)) -> Self {
+        self.ended_after(self.tip().hash(), decision, change)
+    }
+
+    /// A forger can name any `parent`.
+    pub fn ended_after(
+        &self,
+        parent: Digest,
+        decision: Option<&Decision>,
+        change: impl FnOnce(&mut EpochConfig),
+    ) -> Self {
         let (ended, mut longer) = (&self.epochs.current().config, self.paid(0));
+        longer.blocks.last_mut().unwrap().parent = parent;
         let mut next = EpochConfig { number: ended.number.next(), ..ended.clone() };
         change(&mut next);
-        next.follow_by(ended, &self.tip().hash(), decision.and_then(|its| its.proposal().recovery()));
+        next.follow_by(ended, &parent, decision.and_then(|its| its.proposal().recovery()));
         longer.blocks.last_mut().unwrap().next_epoch = Some(next.into());
         let certificate = longer.certificate(decision.map_or(Round(0), Decision::round));
         let handoff = Handoff { header: longer.tip().clone(), certificate };

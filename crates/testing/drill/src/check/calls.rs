@@ -99,7 +99,8 @@ fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &s
         _ => message.contains("paused: ") && content.lines().any(is_stopped),
     };
     let mut submissions = case.record.writes.iter().map(|write| &write.submission);
-    message.contains("It can still settle")
+    // One that has expired since, as by its deadline or its fence, is still told its first cause.
+    ["It can still settle", "it can no longer settle"].iter().any(|ending| message.contains(ending))
         && submissions.any(|its| call.signed.contains(&key_of(its)) && is_borne_out(&its.content))
 }
 
