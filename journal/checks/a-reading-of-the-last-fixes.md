@@ -27,6 +27,8 @@ The model of the design has no forged bases, and too few members for the new rul
 Undone newcomers that have missed two recoveries and are shown only the second decision would then not halt. Letting the decision sign its seats would cover them too, but changes signed bytes.
 
 That history was then reproduced as `thieves_cannot_choose_the_members_that_a_dropped_loss_leaves`, which failed first and passes with the cure.
+A second model read that cure, and found that equal eras ask too much if the decision's base has itself begun an era. So the rule compares the members and the fault model, at the decision's epoch or just after its base.
+That last form has no test of its own for such a base, and nobody else has read it. A base that changed the members, and that the checker lacks, still convinces no undone newcomer.
 Undone newcomers that have missed two recoveries are a quorum of old machines that run on, until they get the new checkpoint.
 
 With that cure, a dropped loss serves only a quorum of the present keys of the members that it leaves. Assumption 3 excludes that, and now covers unused losses.

@@ -54,8 +54,7 @@ impl EpochChain {
                 let leavers = decision.loss().map_or_else(Vec::new, |loss| loss.salvage.leavers);
                 let stays = |member: &ValidatorId| leavers.iter().all(|its| its.member != *member);
                 // No approval signs those members, and thieves can forge retirements before the recovery.
-                let era = |chain: &Self, epoch| chain.epoch_of_era(epoch).ok().map(Epoch::era);
-                era(self, decision.epoch) == era(theirs, sealing.epoch)
+                self.has_had_the_sealers_of(decision, &sealing)
                     && signers.epoch >= sealing.epoch
                     && signers.model == sealing.model
                     && signers.committee().validators().eq(sealing.committee().validators().filter(stays))
@@ -70,6 +69,20 @@ impl EpochChain {
                 || known >= signers.quorum() && are_left_by_decision(&signers)
         };
         theirs.handoffs().after(first.header.epoch).iter().any(confirms)
+    }
+
+    /// Whether this chain has had the members and the fault model of `sealing` in the epoch that `decision` ends. That is the
+    /// next one if the decision's base has ended its own.
+    fn has_had_the_sealers_of(&self, decision: &Decision, sealing: &Signers) -> bool {
+        let is_base =
+            |its: &Handoff| its.header.epoch == decision.epoch && its.header.hash() == decision.base.block;
+        let next = self.handoffs().iter().any(is_base).then(|| decision.epoch.next());
+        [decision.epoch].into_iter().chain(next).filter_map(|epoch| self.epoch_of_era(epoch).ok()).any(
+            |own| {
+                own.model == sealing.model
+                    && own.committee().validators().eq(sealing.committee().validators())
+            },
+        )
     }
 
     /// The recovery of `theirs` that this decision has made, if more of the present members than can lie have approved it.

@@ -1,6 +1,7 @@
 //! What each banking call has told its caller, against the chain and the model.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use switchyard_client::Hold;
 use switchyard_harness::hashes::hash;
@@ -99,9 +100,15 @@ fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &s
         _ => message.contains("paused: ") && content.lines().any(is_stopped),
     };
     let mut submissions = case.record.writes.iter().map(|write| &write.submission);
-    // One that has expired since, as by its deadline or its fence, is still told its first cause.
-    ["It can still settle", "it can no longer settle"].iter().any(|ending| message.contains(ending))
-        && submissions.any(|its| call.signed.contains(&key_of(its)) && is_borne_out(&its.content))
+    // One whose deadline has passed during the call is still told its first cause. An id's time is in whole milliseconds.
+    let has_true_ending = |content: &Content| {
+        let latest = content.id.time() + call.span.length() + Duration::from_millis(1);
+        message.contains("It can still settle")
+            || message.contains("it can no longer settle") && content.last_time() <= latest
+    };
+    submissions.any(|its| {
+        call.signed.contains(&key_of(its)) && is_borne_out(&its.content) && has_true_ending(&its.content)
+    })
 }
 
 fn promise_of(told: &Told) -> Promise {
