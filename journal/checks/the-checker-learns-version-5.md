@@ -44,3 +44,11 @@ All 60 numbered promises remain. S3, S9, S10 and O10 promise more than in 0.8.0.
 - **Promise 4** excepts suspended accounts, and holds while clocks differ. That limits progress, and not safety.
 - **S11** assumes that no accepted gap holds the first payment, and that the directory has a bank's history. The second was a known issue of 0.8.0, but only for amended messages. The row now asks it of every message.
 - **O14** assumes a Byzantine protocol, also for the sentence that a leaver's keys count for nothing. Version 5 refuses such motions under `raft`, but version 4 and a loss still retire members there.
+
+The wording of O14 has since been restored, and only says that version 5 refuses such changes under `raft`.
+
+## The closing runs
+
+After the last fix, five more runs of 130 s each judged 119,584 answers through nine losses, and no check failed. They used a development build, beside other work.
+Their seeds were 941 (`panel` among seven, with an equivocator and wrong clocks), 942 (`raft` among five, with switches, pruning and an archive), 943 (`hotstuff`, with wrong clocks and new issuers),
+931 (`pbft`, founded by the real 0.8.0) and 923 (losses that keep validators' keys). The judge caught all 660 lies that were planted in the third. No run had 49 validators.
