@@ -730,6 +730,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What a return costs](measurements/what-a-return-costs.md)
 - [What an accept costs](measurements/what-an-accept-costs.md)
 - [What ledger version 4 and the other fixes cost a transfer](measurements/the-cost-of-version-4.md)
+- [What ledger version 5 and the other fixes cost](measurements/the-cost-of-version-5.md)
 - [What the first fixes after 0.7.0 cost a transfer](measurements/the-cost-of-the-first-fixes.md)
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-cost.md)
 - [What version 3 costs a plain transfer](measurements/what-version-3-costs-a-plain-transfer.md)
