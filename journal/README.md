@@ -435,6 +435,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A survivor with given-up blocks did not halt after a second recovery](bugs/a-survivor-in-a-later-era-did-not-halt.md)
 - [A suspended survivor calls an undone payment settled](bugs/a-suspended-survivor.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A switch expires the payments of a client with a slow clock](bugs/a-slow-payer-at-a-switch.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A test that needed a feed to read ahead](bugs/a-test-that-needed-a-feed-to-read-ahead.md)
 - [A third bank made instant payments expire](bugs/a-third-bank-made-instant-payments-expire.md)
 - [A timeout of `Duration::MAX` panicked the caller](bugs/an-endless-timeout-panicked.md)
 - [A validator or an observer aborted while it stopped](bugs/an-abort-while-stopping.md)

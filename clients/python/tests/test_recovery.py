@@ -144,14 +144,23 @@ def test_a_slow_reader_gets_all_that_was_kept_before_it_is_told_to_go_back(clust
             last = client.submit(pay(client, cluster.network, Transfer(0, 7, amount)))
             if amount == 3:
                 back_up(cluster, "old")
-        feeds = client.credits(1, last.height, account=7), client.credits(1, last.height, member=3)
-        assert [next(feed).transfer.amount for feed in feeds] == [1, 1]
+        # A member's feed reads ahead as far as timing allows, and goes back only if it has read too far.
+        kinds = [
+            [client.credits(1, last.height, account=7)],
+            [client.credits(1, last.height, member=3) for _ in range(24)],
+        ]
+        assert {next(feed).transfer.amount for feeds in kinds for feed in feeds} == {1}
         recover_from(cluster, "old", epoch=1)
         time.sleep(1)
-        for feed in feeds:
-            assert [next(feed).transfer.amount for _ in range(2)] == [2, 3]
-            with pytest.raises(GivenUp):
-                next(feed)
+        for feeds in kinds:
+            told = 0
+            for feed in feeds:
+                assert [next(feed).transfer.amount for _ in range(2)] == [2, 3]
+                try:
+                    assert next(feed, None) is None, "it has shown the undone payment"
+                except GivenUp:
+                    told += 1
+            assert told
 
 
 def test_a_feed_hands_out_no_buffered_credit_that_was_undone(cluster: Cluster) -> None:
