@@ -426,6 +426,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A statement under a checkpoint blamed validators](bugs/a-statement-under-a-checkpoint-blamed-validators.md)
 - [A statement until now missed payments](bugs/a-statement-until-now-that-missed-payments.md)
 - [A statement until now never closed on a fast clock](bugs/a-statement-until-now-on-a-fast-clock.md)
+- [A statement's test that raced the pruning](bugs/a-statement-s-test-that-raced-the-pruning.md)
 - [A stranger could exhaust an adapter's memory](bugs/a-stranger-exhausted-an-adapter-s-memory.md)
 - [A stranger's half-sent bodies blocked an adapter's deliveries](bugs/a-stranger-blocked-an-adapter-s-deliveries.md)
 - [A stream out of order](bugs/a-stream-out-of-order.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*

@@ -7,4 +7,4 @@ With release 0.8.0 and its own client, it failed in seven of nine runs on that m
 Such a feed has never read the undone block, so it rightly goes on along the chain that stands, and ends. Of 12 such feeds, 5 to 11 had read that far in each of five runs. An account's feed always had.
 
 **Change.** The account's feed is tested as before. The test opens 24 feeds of the member. Each must give the kept payments and never the undone one, and at least one must be told to go back.
-A fault that loses `GivenUp` in only some of a member's feeds would now pass, since the test cannot see how far each has read.
+A model that did not write the change agreed that the test was wrong, but found this looser, since it cannot see how far each feed has read. So one more feed of the member takes all four payments, and must be told to go back.

@@ -28,7 +28,11 @@ Undone newcomers that have missed two recoveries and are shown only the second d
 
 That history was then reproduced as `thieves_cannot_choose_the_members_that_a_dropped_loss_leaves`, which failed first and passes with the cure.
 A second model read that cure, and found that equal eras ask too much if the decision's base has itself begun an era. So the rule compares the members and the fault model, at the decision's epoch or just after its base.
-That last form has no test of its own for such a base, and nobody else has read it. A base that changed the members, and that the checker lacks, still convinces no undone newcomer.
+That last form has no test of its own for such a base. A base that changed the members, and that the checker lacks, still convinces no undone newcomer.
+
+**A third model doubts that form for a checker that is behind the decision's base. Nobody has reproduced or ruled out its history.** Such a checker takes any later epoch for its present era.
+It knows members 0 to 9, of whom 7 to 9 lie. The base has six newcomers, and a dropped loss retires 0 to 5, with the approvals of 6 to 9. Thieves hold keys from before the checkpoint, and four members' keys of the base.
+They forge the newcomers' retirement, so that the members match the checker's, and the liars are then a quorum of the four that are left. The cure would be to demand that the checker's chain has reached the decision's epoch, or to sign the seats.
 Undone newcomers that have missed two recoveries are a quorum of old machines that run on, until they get the new checkpoint.
 
 With that cure, a dropped loss serves only a quorum of the present keys of the members that it leaves. Assumption 3 excludes that, and now covers unused losses.

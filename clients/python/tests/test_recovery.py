@@ -150,6 +150,8 @@ def test_a_slow_reader_gets_all_that_was_kept_before_it_is_told_to_go_back(clust
             [client.credits(1, last.height, member=3) for _ in range(24)],
         ]
         assert {next(feed).transfer.amount for feeds in kinds for feed in feeds} == {1}
+        whole = client.credits(1, member=3)
+        assert [next(whole).transfer.amount for _ in range(4)] == [1, 2, 3, 4]
         recover_from(cluster, "old", epoch=1)
         time.sleep(1)
         for feeds in kinds:
@@ -161,6 +163,8 @@ def test_a_slow_reader_gets_all_that_was_kept_before_it_is_told_to_go_back(clust
                 except GivenUp:
                     told += 1
             assert told
+        with pytest.raises(GivenUp):
+            next(whole)
 
 
 def test_a_feed_hands_out_no_buffered_credit_that_was_undone(cluster: Cluster) -> None:

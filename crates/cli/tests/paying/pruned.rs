@@ -43,6 +43,17 @@ pub fn prune(folder: &Folder) {
     }
 }
 
+/// The same, but no later block is pruned.
+pub fn prune_once(net: &mut Net) {
+    prune(&net.folder);
+    net.processes.kill_all();
+    for config in (0..4).map(|validator| format!("validator-{validator}/config.toml")) {
+        net.folder.write(&config, &net.folder.read(&config).replace("prune_after_seconds = 1\n", ""));
+    }
+    net.start_all();
+    net.folder.await_status(|status| status["voters"] == 4);
+}
+
 /// Account 1's line has failed, and account 3's with it.
 fn retry_one_leg_of_a_swap(version: FormatVersion, refusal: &str) -> Net {
     let net = pruning_net(version);

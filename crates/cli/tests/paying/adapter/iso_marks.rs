@@ -8,7 +8,7 @@ use super::messages::{expect, rejected, send};
 use super::service::Http;
 use super::{eventually, start_net, start_net_in};
 use crate::fixture::{Folder, Net};
-use crate::pruned::{prune, pruning_net};
+use crate::pruned::{prune_once, pruning_net};
 use crate::{OPENING, balance};
 
 const PAID: &str = "<TxSts>ACSC<";
@@ -320,12 +320,13 @@ fn a_message_of_0_7_0_from_an_account_that_its_payee_has_never_listed_is_missing
 
 /// B accepts two instant payments, of which the first has no UETR. Its adapter then lacks their holds, and their
 /// letters too unless it `has_letters`. `between` runs before the accepts. Gives B's camt.054 and camt.053.
-fn entries_without_holds(net: &Net, has_letters: bool, between: impl FnOnce(&Folder)) -> [String; 2] {
+fn entries_without_holds(mut net: Net, has_letters: bool, between: impl FnOnce(&mut Net)) -> [String; 2] {
     let (mut banks, folder, all) = (Banks::new(), &net.folder, [element("TxId", "1"), uetr(1)]);
     banks.directory = banks.directory.replace("EUR", "XXX");
     let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(folder, member, dir));
     let paying = all.each_ref().map(|ids| hold(&a, &b, pacs_008(A, B, ids).replace("EUR", "XXX")));
-    between(folder);
+    between(&mut net);
+    let folder = &net.folder;
     let last = folder.run("transfer --from 8 --to 9 --amount 1").done()["height"].take();
     let since = folder.run(&format!("block {last}")).done()["time"].take();
     for (ids, paying) in all.iter().zip(paying) {
@@ -351,19 +352,19 @@ fn entries_without_holds(net: &Net, has_letters: bool, between: impl FnOnce(&Fol
 
 #[test]
 fn an_entry_has_only_its_true_uetr_although_the_index_begins_after_its_hold() {
-    entries_without_holds(&Net::start(1000), false, |_| ()).iter().for_each(|its| expect(its, &uetr(1)));
+    entries_without_holds(Net::start(1000), false, |_| ()).iter().for_each(|its| expect(its, &uetr(1)));
 }
 
 #[test]
 fn an_entry_has_only_its_true_uetr_although_its_hold_is_pruned() {
     let net = pruning_net(FormatVersion::NEWEST);
-    entries_without_holds(&net, true, prune).iter().for_each(|its| expect(its, &uetr(1)));
+    entries_without_holds(net, true, prune_once).iter().for_each(|its| expect(its, &uetr(1)));
 }
 
 /// A known issue: neither the hold's line nor its letter is left to show that the tag is a UETR.
 #[test]
 #[should_panic(expected = "the entry lacks its UETR")]
 fn an_entry_has_only_its_true_uetr_although_its_hold_is_pruned_and_its_letter_is_lost() {
-    let entries = entries_without_holds(&pruning_net(FormatVersion::NEWEST), false, prune);
+    let entries = entries_without_holds(pruning_net(FormatVersion::NEWEST), false, prune_once);
     assert!(entries.iter().all(|its| its.contains(&uetr(1))), "the entry lacks its UETR");
 }
