@@ -6,7 +6,7 @@
 //! | `consensus` | the engine, and the links to the peers |
 //! | `connector` | dials, accepts and authenticates peers |
 //! | `verifier` | checks the signatures in peers' batches |
-//! | `executor` | runs the ledger |
+//! | `preparer`, `executor`, `hasher` | decode a proposal, decide its outcomes, and hash its blocks |
 //! | `log` | appends and syncs |
 //! | `chores` | the mark, snapshots, their download, and pruning |
 //! | `history` | answers peers from disk |

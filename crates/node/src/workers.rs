@@ -2,6 +2,8 @@
 //!
 //! Their channels park a thread at once. One that spins and yields first costs a busy machine four turns a job.
 
+mod execution;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,6 +17,7 @@ use switchyard_engine::{Input, LedgerJob};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, Reader, Served, Writer};
 use switchyard_types::*;
 
+use self::execution::Pipeline;
 use crate::NodeError;
 use crate::clock::Clock;
 use crate::mailbox::{Letter, Mailbox};
@@ -40,7 +43,7 @@ enum Write {
 
 pub struct Workers {
     checks: Sender<Job<Check>>,
-    ledger: Sender<Job<LedgerJob>>,
+    ledger: Pipeline,
     log: Sender<Job<Write>>,
     history: Sender<(ValidatorId, Request)>,
     chores: Sender<DownloadInput>,
@@ -76,7 +79,6 @@ impl Workers {
     ) -> io::Result<Self> {
         let Storage { executor, writer, reader, chores, memory } = storage;
         memory.note_accounts(reader.ledger().read().accounts_executed());
-        let (counter, counted) = (reader.clone(), memory.clone());
         let (_running, running) = channel();
         let worker = Worker { mailbox, monitor, _running };
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
@@ -85,9 +87,7 @@ impl Workers {
         Ok(Self {
             checks: worker
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
-            ledger: worker.spawn("executor", move |worker, jobs| {
-                worker.execute(executor, (&counter, &counted), jobs)
-            })?,
+            ledger: Pipeline::start(&worker, executor, reader.clone(), memory.clone())?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
             chores: worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?,
@@ -104,7 +104,7 @@ impl Workers {
     }
 
     pub fn run(&self, job: LedgerJob) {
-        self.ledger.send((Instant::now(), job)).ok();
+        self.ledger.run(job);
     }
 
     pub fn write(&self, records: Vec<Record>, ticket: Option<u64>) {
@@ -205,24 +205,6 @@ impl Worker {
         for (asked, (job, batches)) in std::iter::from_fn(|| jobs.lock().ok()?.recv().ok()) {
             let verdicts = Batch::check_all(network, &batches);
             self.answer(Input::Checked { job, verdicts }, Stage::Check, asked);
-            allocations.publish();
-        }
-        Ok(())
-    }
-
-    /// A seal follows its execution, and then waits for a write. So none leaves before its block's accounts are remembered.
-    fn execute(
-        &self,
-        mut executor: Executor,
-        (reader, memory): (&Reader, &Memory),
-        jobs: Receiver<Job<LedgerJob>>,
-    ) -> Result<(), NodeError> {
-        let mut allocations = self.monitor.allocations("executor");
-        for (asked, job) in jobs {
-            if let Some(execution) = executor.run(job) {
-                memory.note_accounts(reader.ledger().read().accounts_executed());
-                self.answer(Input::Executed(execution), Stage::Execute, asked);
-            }
             allocations.publish();
         }
         Ok(())

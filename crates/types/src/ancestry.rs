@@ -38,13 +38,22 @@ pub struct Peaks(Vec<Digest>);
 impl Peaks {
     /// Adds the `parent` of the header at `height`, and returns that header's first extension.
     pub fn add_parent(&mut self, height: Height, parent: Digest) -> Extensions {
+        let mut extensions = Extensions::default();
+        extensions.set(PARENT_PATH, self.path_after_adding(height, parent));
+        extensions
+    }
+
+    /// The same for a `header` that may have other extensions already.
+    pub fn add_parent_of(&mut self, header: &mut Header) {
+        header.extensions.set(PARENT_PATH, self.path_after_adding(header.height, header.parent));
+    }
+
+    fn path_after_adding(&mut self, height: Height, parent: Digest) -> Vec<u8> {
         let levels = 0..height.0.trailing_zeros();
         let joined = Vec::from_iter(levels.map(|_| self.0.pop().unwrap_or(Digest::ZERO)));
         let older = self.0.iter().copied().fold(Digest::ZERO, node);
         self.0.push(climb(parent, &joined));
-        let mut extensions = Extensions::default();
-        extensions.set(PARENT_PATH, encode(&ParentPath { joined, older }));
-        extensions
+        encode(&ParentPath { joined, older })
     }
 }
 

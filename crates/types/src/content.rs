@@ -124,6 +124,16 @@ impl BorshSerialize for BeforeAction<'_> {
 
 impl BorshDeserialize for Content {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read_with(reader, Action::deserialize_reader)
+    }
+}
+
+impl Content {
+    #[inline]
+    pub(crate) fn read_with<R: io::Read>(
+        reader: &mut R,
+        read_action: impl FnOnce(&mut R) -> io::Result<Action>,
+    ) -> io::Result<Self> {
         let id = SubmissionId::deserialize_reader(reader)?;
         // Where version 3 has its number, the earlier versions say whether there is a name.
         let (terms, name) = match u8::deserialize_reader(reader)? {
@@ -142,11 +152,9 @@ impl BorshDeserialize for Content {
             }
             _ => return Err(NewerFormat.into()),
         };
-        Ok(Self { id, terms, name, action: Action::deserialize_reader(reader)? })
+        Ok(Self { id, terms, name, action: read_action(reader)? })
     }
-}
 
-impl Content {
     pub fn check_limits(&self) -> Result<(), SubmissionError> {
         if let Some(name) = &self.name
             && !(1..=NAME_BYTES_MAX).contains(&name.label.len())

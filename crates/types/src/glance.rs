@@ -124,8 +124,8 @@ impl<'a> Glance<'a> {
 }
 
 // The numbers of variants of `Action` and of `Operation`.
-const TRANSFERS: u8 = 0;
-const LINES: u8 = 4;
+pub(crate) const TRANSFERS: u8 = 0;
+pub(crate) const LINES: u8 = 4;
 const PAY: u8 = 0;
 const HOLD: u8 = 1;
 const ACCEPT: u8 = 2;

@@ -91,7 +91,7 @@ pub(crate) fn line_hash(salt: &LineSalt, line: LineRef, outcome: Outcome) -> Dig
 }
 
 pub(crate) fn has_own_tree(content: &Content, outcomes: &[Outcome]) -> bool {
-    content.terms.generation.is_some() && outcomes.len() >= 2 && outcomes.len() == content.weight()
+    outcomes.len() >= 2 && content.terms.generation.is_some() && outcomes.len() == content.weight()
 }
 
 /// Lists that are hashed together, since a short one alone would leave most lanes empty.

@@ -1,15 +1,16 @@
 //! Times the ledger: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART]]]`.
 //! `PART` is `plain`, `night` or `operations`, and without it all run. The loads are timed by processor
-//! time, which other programs disturb less than the clock.
+//! time, which other programs disturb less than the clock. The three stages have a thread each, as in a validator.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
-use switchyard_ledger::{Ledger, Restore, Restorer};
+use switchyard_ledger::{Decided, Ledger, Prepared, Preparer, Restore, Restorer};
 use switchyard_types::*;
 
 #[global_allocator]
@@ -85,7 +86,31 @@ fn resident_mb() -> u64 {
     kib.map_or(0, |kib: u64| kib * 1024 / 1_000_000)
 }
 
+/// A thread for one stage, which tells the processor time of each job.
+struct Stage<Job, Done>(Sender<Job>, Receiver<(Done, Duration)>);
+
+impl<Job: Send + 'static, Done: Send + 'static> Stage<Job, Done> {
+    fn start(name: &str, mut work: impl FnMut(Job) -> Done + Send + 'static) -> Self {
+        let ((ask, jobs), (answer, answers)) = (channel(), channel());
+        let timed = move |job| {
+            let start = thread_time();
+            answer.send((work(job), thread_time() - start)).unwrap();
+        };
+        std::thread::Builder::new().name(name.into()).spawn(|| jobs.into_iter().for_each(timed)).unwrap();
+        Self(ask, answers)
+    }
+
+    fn run(&self, job: Job) -> (Done, Duration) {
+        self.0.send(job).unwrap();
+        self.1.recv().unwrap()
+    }
+}
+
 struct Driver {
+    preparer: Stage<Vec<Batch>, Prepared>,
+    hasher: Stage<Decided, Execution>,
+    /// The processor time of each stage, for each proposal.
+    stages: Vec<[Duration; 3]>,
     terms: Terms,
     ledger: Ledger,
     random: ChaCha8Rng,
@@ -181,7 +206,7 @@ impl Driver {
         submissions
     }
 
-    /// Returns the processor time that this thread spent in the ledger.
+    /// Returns the processor time of all stages.
     fn step(&mut self, load: &Load) -> Duration {
         self.time =
             self.time + Duration::from_secs_f64(load.per_proposal as f64 / load.transfers_per_s as f64);
@@ -205,7 +230,10 @@ impl Driver {
         });
         self.parent = proposal.anchor();
         let (start, began) = (thread_time(), Instant::now());
-        let execution = Arc::new(self.ledger.execute(&proposal, &batches));
+        let (prepared, preparing) = self.preparer.run(batches.clone());
+        let names = self.ledger.shelved().fetch_for(prepared).unwrap();
+        let (execution, hashing) = self.hasher.run(self.ledger.decide(&proposal, &batches, names).unwrap());
+        let execution = Arc::new(execution);
         self.waits.push(began.elapsed());
         assert!(execution.fates.iter().all(|fate| *fate == Fate::Included));
         self.uncommitted.push(Step { proposal, batches, execution });
@@ -220,7 +248,8 @@ impl Driver {
         assert!(
             self.uncommitted.last().unwrap().execution.outcomes.iter().all(|outcome| outcome.is_success())
         );
-        elapsed
+        self.stages.push([preparing, elapsed, hashing]);
+        preparing + elapsed + hashing
     }
 
     fn run(&mut self, load: &Load) {
@@ -230,8 +259,12 @@ impl Driver {
         let mut waits = self.waits.split_off(self.waits.len() - timed.len());
         waits.sort();
         let rate = (timed.len() * load.per_proposal) as f64 / timed.iter().sum::<Duration>().as_secs_f64();
+        let cores = [0, 1, 2].map(|stage| {
+            let spent: Duration = self.stages.iter().rev().take(timed.len()).map(|its| its[stage]).sum();
+            spent.as_secs_f64() * load.transfers_per_s as f64 / (timed.len() * load.per_proposal) as f64
+        });
         println!(
-            "{}, {} to a submission: {rate:.0} lines/s, {:.3} cores at {}/s, median proposal {:.2?} by the clock, costliest {:.1?}, {} MB resident",
+            "{}, {} to a submission: {rate:.0} lines/s, {:.3} cores at {}/s ({cores:.3?} to prepare, decide and hash), median proposal {:.2?} by the clock, costliest {:.1?}, {} MB resident",
             load.name,
             load.per_submission,
             load.transfers_per_s as f64 / rate,
@@ -323,6 +356,12 @@ fn main() {
     let genesis = Genesis { version, ..genesis };
     let epochs = EpochChain::new(&genesis);
     let start = || Driver {
+        preparer: Stage::start("preparer", {
+            let mut preparer = Preparer::lasting();
+            move |batches: Vec<Batch>| preparer.prepare(&batches)
+        }),
+        hasher: Stage::start("hasher", Decided::finish),
+        stages: Vec::new(),
         ledger: Ledger::new(&genesis, genesis.test_accounts((0..).map(key_of))),
         terms: Terms::of(epochs.generation()),
         random: ChaCha8Rng::seed_from_u64(1),
@@ -346,6 +385,7 @@ fn main() {
     }
     if runs("night") {
         driver.run(&NIGHT);
+        println!("head {}", driver.ledger.certified().hash());
         driver.read("at night, 16 blocks back", Height(driver.ledger.certified().height.0 - 16));
     }
     if runs("operations") {

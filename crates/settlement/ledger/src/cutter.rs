@@ -1,6 +1,5 @@
 //! Executes one proposal, and cuts it into blocks.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
@@ -8,32 +7,34 @@ use switchyard_types::*;
 
 use crate::admission::Admission;
 use crate::entries::Entries;
+use crate::hashing::{Decided, Draft, Hasher, Pending};
 use crate::holds::OverdueMoney;
 use crate::lines::Verdict;
-use crate::prepare::{Candidate, Window};
+use crate::prepare::{Candidate, Place, Prepared};
 use crate::register::Stamp;
 use crate::state::{State, Version};
+use crate::versions::Versions;
 
-struct OpenBlock<'a> {
+struct OpenBlock {
     stamp: Stamp,
-    entries: Entries<'a>,
+    entries: Entries,
 }
 
-impl OpenBlock<'_> {
-    fn after(parent: &Header, time: Timestamp, state: &mut State) -> Self {
+impl OpenBlock {
+    fn after(parent: &Header, time: Timestamp, state: &mut State, prepared: &Prepared) -> Self {
         let stamp = Stamp { height: parent.height.next(), time };
         state.forget_ids(stamp.time);
         state.forget_holds(stamp.time);
-        Self { stamp, entries: Entries::default() }
+        Self { stamp, entries: Entries::with_capacity(prepared.submissions().min(BLOCK_TRANSFERS_MAX)) }
     }
 }
 
 pub struct Cutter<'a> {
     state: &'a mut State,
-    versions: &'a mut VecDeque<Version>,
+    versions: &'a mut Versions,
     proposal: &'a Proposal,
-    batches: &'a [Batch],
-    block: OpenBlock<'a>,
+    prepared: &'a Arc<Prepared>,
+    block: OpenBlock,
     /// The sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
     /// There is none before version 4.
@@ -42,56 +43,64 @@ pub struct Cutter<'a> {
     completes_a_loss: bool,
     /// The headers whose roots are taken on trust.
     known: &'a [Header],
+    /// Its headers are drafts.
     execution: Execution,
-}
-
-fn newest(versions: &VecDeque<Version>) -> &Header {
-    &versions.back().expect("there is always a version").header
+    ended: Vec<(Arc<Hasher>, Arc<Pending>)>,
 }
 
 impl<'a> Cutter<'a> {
     pub fn new(
         state: &'a mut State,
-        versions: &'a mut VecDeque<Version>,
-        (proposal, batches): (&'a Proposal, &'a [Batch]),
+        versions: &'a mut Versions,
+        (proposal, prepared): (&'a Proposal, &'a Arc<Prepared>),
         known: &'a [Header],
     ) -> Self {
-        let parent = newest(versions);
+        let parent = &versions.newest().header;
         // So the newest block closes the period up to its own time, and a reader needs no further one. A recovery's block
         // holds no entries.
         let must_rise = state.follows(FormatVersion::V4) && !proposal.round.is_decided();
         let earliest = if must_rise { parent.time.next() } else { parent.time };
-        let block = OpenBlock::after(parent, earliest.max(proposal.time), state);
-        let execution = Execution::without_blocks(proposal);
+        let block = OpenBlock::after(parent, earliest.max(proposal.time), state, prepared);
+        let mut execution = Execution::without_blocks(proposal);
+        execution.fates.reserve_exact(prepared.submissions());
+        execution.outcomes.reserve_exact(prepared.transfers());
+        execution.starts.reserve_exact(proposal.batches.len());
         Self {
             completes_a_loss: state.governance.epoch.is_completing_a_loss(),
             state,
             versions,
             proposal,
-            batches,
+            prepared,
             block,
             unapproved: Vec::new(),
             overdue_money: None,
             known,
             execution,
+            ended: Vec::new(),
         }
     }
 
     /// Makes at least one block.
-    pub fn run(mut self, windows: &'a [Window]) -> Execution {
-        let since = newest(self.versions).time;
-        if self.state.follows(FormatVersion::V4) && !self.batches.is_empty() {
+    pub fn run(mut self) -> Decided {
+        self.execution.batches_used = self.cut();
+        Decided { execution: self.execution, blocks: self.ended }
+    }
+
+    /// Returns how many batches it has executed whole.
+    fn cut(&mut self) -> u32 {
+        let since = self.versions.newest().header.time;
+        if self.state.follows(FormatVersion::V4) && !self.proposal.batches.is_empty() {
             self.overdue_money = self.state.overdue_money(since, self.block.stamp.time);
         }
-        for window in windows {
+        for (number, window) in (0..).zip(&self.prepared.windows) {
             self.state.holds.warm_first(&window.records);
             self.state.accounts.warm(&window.actors, &window.others);
             self.state.ids.warm(window.id_keys.iter());
             let mut records = &window.records[..];
-            for candidate in window.warm_candidates() {
+            for (place, candidate) in (0..).zip(window.warm_candidates()) {
                 self.note_start(candidate.batch);
-                let Some(fate) = self.decide(candidate, records) else {
-                    return Execution { batches_used: candidate.batch, ..self.execution };
+                let Some(fate) = self.decide((number, place), candidate, records) else {
+                    return candidate.batch;
                 };
                 self.execution.fates.push(fate);
                 records = &records[candidate.operation_count()..];
@@ -106,7 +115,7 @@ impl<'a> Cutter<'a> {
         if self.proposal.round.is_decided() || self.release_overdue(since).is_some() {
             self.close_block(true);
         }
-        Execution { batches_used: self.batches.len() as u32, ..self.execution }
+        self.proposal.batches.len() as u32
     }
 
     /// None if the epoch ends before the last release.
@@ -136,7 +145,7 @@ impl<'a> Cutter<'a> {
     }
 
     /// None if the epoch ends before the submission.
-    fn decide(&mut self, candidate: &'a Candidate, records: &[Option<Digest>]) -> Option<Fate> {
+    fn decide(&mut self, place: Place, candidate: &Candidate, records: &[Option<Digest>]) -> Option<Fate> {
         let admission = match self.state.admit(candidate, self.block.stamp.time) {
             Ok(admission) => admission,
             Err(fate) => return Some(fate),
@@ -149,7 +158,7 @@ impl<'a> Cutter<'a> {
             return Some(Fate::Full);
         }
         self.make_room(content.weight())?;
-        self.include(candidate, records, admission);
+        self.include(place, candidate, records, admission);
         Some(Fate::Included)
     }
 
@@ -157,16 +166,16 @@ impl<'a> Cutter<'a> {
     fn make_room(&mut self, weight: usize) -> Option<()> {
         if self.block.entries.transfers() + weight > BLOCK_TRANSFERS_MAX {
             self.close_block(false);
-            let parent = newest(self.versions);
+            let parent = &self.versions.newest().header;
             if parent.next_epoch.is_some() {
                 return None;
             }
-            self.block = OpenBlock::after(parent, parent.time, self.state);
+            self.block = OpenBlock::after(parent, parent.time, self.state, self.prepared);
         }
         Some(())
     }
 
-    fn include(&mut self, candidate: &'a Candidate, records: &[Option<Digest>], admission: Admission) {
+    fn include(&mut self, place: Place, candidate: &Candidate, records: &[Option<Digest>], admission: Admission) {
         let start = self.execution.outcomes.len();
         match &candidate.submission.content.action {
             Action::Transfers(_) | Action::Lines(_) => {
@@ -203,7 +212,7 @@ impl<'a> Cutter<'a> {
         }
         let (index, outcomes) = (self.block.entries.transfers() as u32, &self.execution.outcomes[start..]);
         self.state.remember(candidate, admission, self.block.stamp, index, outcomes);
-        self.block.entries.include(candidate, start..self.execution.outcomes.len());
+        self.block.entries.include(place, outcomes);
     }
 
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Verdict {
@@ -303,12 +312,10 @@ impl<'a> Cutter<'a> {
         let stamp = self.block.stamp;
         let EpochConfig { number: epoch, generation, ref protocol, .. } = self.state.governance.epoch;
         let protocol = Some(protocol.clone());
-        let parent = newest(self.versions).hash();
-        let extensions = self.state.added.peaks.add_parent(stamp.height, parent);
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)
             || last_of_proposal && self.proposal.round.is_decided();
         if ends_epoch {
-            let ended = self.state.governance.epoch.clone();
+            let (ended, parent) = (self.state.governance.epoch.clone(), self.versions.complete().header.hash());
             if let Some(change) =
                 self.state.governance_mut().begin_epoch(&ended, stamp, &parent, self.proposal)
             {
@@ -319,32 +326,27 @@ impl<'a> Cutter<'a> {
                 .orders
                 .forgive_replaced(&ended.operators, &self.state.governance.epoch.operators);
         }
-        let (known, entries) = (self.known.get(self.execution.headers.len()), &self.block.entries);
-        let undo = Arc::new(self.state.close_block(known.is_none()));
-        let tree = known.is_none().then(|| entries.tree(self.batches, &self.execution.outcomes));
-        let outline = self.state.outline();
-        let (summary, governance) = (outline.summary(), &outline.governance);
+        let known = self.known.get(self.ended.len()).map(|its| (its.entries_root, its.state_root));
+        let (undo, changes) = self.state.end_block(known.is_none());
+        let (entries, outline) = (std::mem::take(&mut self.block.entries), self.state.outline_without_roots());
+        let governance = &outline.governance;
         let mut header = Header {
             height: stamp.height,
-            parent,
+            parent: Digest::ZERO,
             epoch,
             time: stamp.time,
             sequence: self.proposal.sequence,
             part: self.execution.headers.len() as u32,
             entries: entries.count(),
             transfers: entries.transfers() as u32,
-            entries_root: tree
-                .as_ref()
-                .map(MerkleTree::root)
-                .or(known.map(|its| its.entries_root))
-                .expect("one is there"),
-            state_root: known.map_or_else(|| summary.root(), |its| its.state_root),
+            entries_root: Digest::ZERO,
+            state_root: Digest::ZERO,
             motions: governance.motions,
             pending_switch: governance.pending_switch.clone(),
             epoch_ending: governance.is_ending(),
             protocol,
             generation,
-            extensions,
+            extensions: Extensions::default(),
             next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
         };
         header.set_rollout(&governance.rollout);
@@ -354,7 +356,7 @@ impl<'a> Cutter<'a> {
             header.set_due(deadline);
         }
         self.execution.headers.push(header.clone());
-        self.execution.trees.extend(tree);
-        self.versions.push_back(Version { header, outline, summary, undo });
+        let (version, proposal) = (Version::draft(header, outline, Arc::new(undo)), self.prepared.clone());
+        self.ended.push(self.versions.push(Draft { version, changes, entries, proposal, known }));
     }
 }

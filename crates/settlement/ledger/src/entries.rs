@@ -1,50 +1,51 @@
-//! The entries of an open block, which are hashed only when it closes.
-
-use std::ops::Range;
+//! The entries of a block, which are hashed only after it has ended.
 
 use switchyard_types::*;
 
-use crate::prepare::Candidate;
+use crate::prepare::{Place, Prepared};
 
 /// Each entry comes with the place of its first line in the block.
 #[derive(Default)]
-pub struct Entries<'a> {
-    /// The range is that of its outcomes among the proposal's.
-    included: Vec<(&'a Candidate, u32, Range<usize>)>,
+pub struct Entries {
+    included: Vec<(Place, u32)>,
+    /// Those of the included submissions, end to end.
+    outcomes: Vec<Outcome>,
     /// They follow all the submissions.
-    releases: Vec<(Submission, u32)>,
-    transfers: usize,
+    releases: Vec<Submission>,
 }
 
-impl<'a> Entries<'a> {
+impl Entries {
+    pub fn with_capacity(submissions: usize) -> Self {
+        let (included, outcomes) = (Vec::with_capacity(submissions), Vec::with_capacity(2 * submissions));
+        Self { included, outcomes, releases: Vec::new() }
+    }
+
     pub fn count(&self) -> u32 {
         (self.included.len() + self.releases.len()) as u32
     }
 
     pub fn transfers(&self) -> usize {
-        self.transfers
+        self.outcomes.len() + self.releases.len()
     }
 
-    pub fn include(&mut self, candidate: &'a Candidate, outcomes: Range<usize>) {
-        let index = self.transfers as u32;
-        self.transfers += outcomes.len();
-        self.included.push((candidate, index, outcomes));
+    pub fn include(&mut self, candidate: Place, outcomes: &[Outcome]) {
+        self.included.push((candidate, self.outcomes.len() as u32));
+        outcomes.iter().for_each(|outcome| self.outcomes.push(*outcome));
     }
 
     pub fn release(&mut self, submission: Submission) {
-        self.releases.push((submission, self.transfers as u32));
-        self.transfers += 1;
+        self.releases.push(submission);
     }
 
-    /// `batches` and `outcomes` are those of the proposal.
-    pub fn tree(&self, batches: &[Batch], outcomes: &[Outcome]) -> MerkleTree {
-        let mut leaves = Leaves::default();
-        for (Candidate { submission, batch, bytes, .. }, index, own) in &self.included {
-            let encoding = &batches[*batch as usize].bytes()[bytes.clone()];
-            leaves.push(submission, encoding, *index, &outcomes[own.clone()]);
+    pub fn tree(&self, proposal: &Prepared) -> MerkleTree {
+        let (mut leaves, end) = (Leaves::default(), self.outcomes.len() as u32);
+        let ends = self.included.iter().skip(1).map(|(_, index)| *index).chain([end]);
+        for (&(place, index), end) in self.included.iter().zip(ends) {
+            let (submission, encoding) = proposal.submission(place);
+            leaves.push(submission, encoding, index, &self.outcomes[index as usize..end as usize]);
         }
-        for (submission, index) in &self.releases {
-            leaves.push(submission, &encode(submission), *index, &[Outcome::Released]);
+        for (index, submission) in (end..).zip(&self.releases) {
+            leaves.push(submission, &encode(submission), index, &[Outcome::Released]);
         }
         leaves.into_tree()
     }

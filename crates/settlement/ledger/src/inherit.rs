@@ -43,10 +43,12 @@ impl Ledger {
         let import = Import::new(state.accounts.count, inheritance.may_lack_names_of_orders);
         state.added.import = inheritance.may_lack_names.then(|| import.into());
         state.keep_orders(&inheritance.salvage);
-        state.close_block(true);
+        let (undo, changes) = state.end_block(true);
+        let mut outline = state.outline_without_roots();
+        changes.hash(&undo, &mut outline);
         // A header of the earlier version has no room for the roster, so only the next block proves a kept post.
         header.epoch_ending = state.governance.is_ending();
-        header.state_root = state.outline().summary().root();
+        header.state_root = outline.summary().root();
         let origin = Epoch::after(&header).expect("the block ends its epoch").id;
         Self::at(state, header, origin)
     }

@@ -9,11 +9,12 @@ use switchyard_types::*;
 
 use crate::accounts::Accounts;
 use crate::cutter::Cutter;
+use crate::hashing::Decided;
 use crate::names::{Fetched, Shelf, Shelved, Unreadable};
-use crate::prepare;
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
 use crate::tables::BlockUndo;
+use crate::versions::Versions;
 
 /// A height stays readable while it is this recent in block time,
 const READABLE_SPAN: Duration = Duration::from_secs(12);
@@ -31,9 +32,7 @@ struct Reached {
 
 pub struct Ledger {
     pub(crate) state: State,
-    /// Consecutive, from the oldest readable height to the newest executed one.
-    pub(crate) versions: VecDeque<Version>,
-    versions_bytes: usize,
+    versions: Versions,
     /// The newest block that was skimmed. Its version and all before it are of no use for reads.
     skimmed: Option<Height>,
     /// No later block, executed or undone, has changed the key or the fence of an account that existed.
@@ -44,12 +43,6 @@ pub struct Ledger {
     uncommitted: VecDeque<Reached>,
     /// Each snapshot that is being made hears what every committed block has overwritten.
     pub(crate) snapshots: Mutex<Vec<Sender<Arc<BlockUndo>>>>,
-}
-
-/// Counts the governance and the quotas as if no version shared them.
-fn bytes_of(version: &Version) -> usize {
-    const SEAT_BYTES: usize = 128;
-    size_of::<Version>() + version.undo.bytes() + version.outline.governance.validators().len() * SEAT_BYTES
 }
 
 impl Ledger {
@@ -64,13 +57,13 @@ impl Ledger {
 
     /// `state` is the one after `header`, and `proposal` the newest committed.
     pub(crate) fn at(state: State, header: Header, proposal: ProposalId) -> Self {
-        let (outline, height) = (state.outline(), header.height);
-        let version = Version { header, summary: outline.summary(), outline, undo: Arc::default() };
+        let height = header.height;
+        let mut version = Version::draft(header, state.outline(), Arc::default());
+        version.summarise();
         Self {
             epoch: state.governance.epoch.number,
             state,
-            versions_bytes: bytes_of(&version),
-            versions: [version].into(),
+            versions: Versions::new(version),
             skimmed: None,
             keys_changed: height,
             committed: Reached { proposal, height },
@@ -116,6 +109,16 @@ impl Ledger {
         batches: &[Batch],
         names: Fetched,
     ) -> Result<Execution, Unreadable> {
+        self.decide(proposal, batches, names).map(Decided::finish)
+    }
+
+    /// As [`Self::execute_with`], but it leaves the hashing to whoever gets the result.
+    pub fn decide(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        names: Fetched,
+    ) -> Result<Decided, Unreadable> {
         self.cut(proposal, batches, names, &[])
     }
 
@@ -128,7 +131,7 @@ impl Ledger {
         names: Fetched,
     ) -> Result<Execution, Unreadable> {
         self.skimmed = execution.headers.last().map(|header| header.height).or(self.skimmed);
-        self.cut(proposal, batches, names, &execution.headers)
+        self.cut(proposal, batches, names, &execution.headers).map(Decided::finish)
     }
 
     fn cut(
@@ -137,30 +140,27 @@ impl Ledger {
         batches: &[Batch],
         mut names: Fetched,
         known: &[Header],
-    ) -> Result<Execution, Unreadable> {
+    ) -> Result<Decided, Unreadable> {
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");
         self.go_back_to(proposal.parent);
-        let windows = std::mem::take(&mut names.windows);
+        let prepared = Arc::new(std::mem::take(&mut names.prepared));
         self.state.book.supply(names);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
         let newest = &self.newest().header;
         let wants_block =
             newest.allows_empty_successor() || newest.is_due_at(proposal.time) || proposal.round.is_decided();
-        let execution = if epoch_ended || batches.is_empty() && !wants_block {
-            Execution::without_blocks(proposal)
+        let decided = if epoch_ended || batches.is_empty() && !wants_block {
+            Execution::without_blocks(proposal).into()
         } else {
-            Cutter::new(&mut self.state, &mut self.versions, (proposal, batches), known).run(&windows)
+            Cutter::new(&mut self.state, &mut self.versions, (proposal, &prepared), known).run()
         };
-        if windows.iter().any(|window| window.may_change_keys) {
+        if prepared.windows.iter().any(|window| window.may_change_keys) {
             self.keys_changed = self.keys_changed.max(self.newest().header.height);
         }
-        prepare::discard(windows);
-        self.versions_bytes +=
-            self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });
-        self.state.book.check_reads().map(|()| execution)
+        self.state.book.check_reads().map(|()| decided)
     }
 
     /// How many accounts there are after the proposal that was executed last.
@@ -172,10 +172,9 @@ impl Ledger {
         while self.uncommitted.pop_back_if(|step| step.proposal != parent).is_some() {}
         let target = *self.uncommitted.back().unwrap_or(&self.committed);
         assert_eq!(target.proposal, parent, "the proposal's parent has not been executed");
-        while let Some(undone) = self.versions.pop_back_if(|version| version.header.height > target.height) {
-            self.versions_bytes -= bytes_of(&undone);
-            let before = self.versions.back().expect("the committed version is kept");
-            self.state.undo(&undone.undo, &before.outline);
+        while self.newest().header.height > target.height {
+            let undone = self.versions.pop_newest();
+            self.state.undo(&undone.undo, &self.versions.newest().outline);
         }
     }
 
@@ -186,6 +185,7 @@ impl Ledger {
             let oldest = self.uncommitted.pop_front().filter(|oldest| oldest.proposal == step.proposal.id());
             self.committed = oldest.expect("a commit's steps are the oldest executed ones");
         }
+        self.versions.complete_through(self.committed.height);
         if let Some(next) = Epoch::after(self.certified()).filter(|next| next.config.number != self.epoch) {
             // What was executed after an epoch's last block made no block, so there is nothing to undo.
             self.uncommitted.clear();
@@ -208,13 +208,16 @@ impl Ledger {
 
     fn drop_old_versions(&mut self) {
         let Header { height, time, .. } = *self.certified();
-        while let Some(dropped) = self.versions.pop_front_if(|Version { header: oldest, .. }| {
-            let stale =
+        while let oldest = &self.versions.oldest().header
+            && oldest.height < height
+        {
+            let is_stale =
                 time - oldest.time > READABLE_SPAN && height.0 - oldest.height.0 >= READABLE_BLOCKS_MIN;
             let is_skimmed = Some(oldest.height) <= self.skimmed;
-            oldest.height < height && (stale || is_skimmed || self.versions_bytes > VERSIONS_BYTES_MAX)
-        }) {
-            self.versions_bytes -= bytes_of(&dropped);
+            if !(is_stale || is_skimmed || self.versions.bytes() > VERSIONS_BYTES_MAX) {
+                return;
+            }
+            self.versions.drop_oldest();
         }
     }
 
@@ -225,7 +228,7 @@ impl Ledger {
 
     /// The oldest height that [`Self::read`] serves.
     pub fn oldest_readable(&self) -> Height {
-        self.versions[0].header.height
+        self.versions.oldest().header.height
     }
 
     pub(crate) fn certified_version(&self) -> &Version {
@@ -233,15 +236,15 @@ impl Ledger {
     }
 
     pub(crate) fn version(&self, height: Height) -> &Version {
-        &self.versions[(height.0 - self.oldest_readable().0) as usize]
+        self.versions.at(height)
     }
 
     /// Those of all blocks after `height`, committed or not, oldest first.
     pub(crate) fn versions_after(&self, height: Height) -> impl DoubleEndedIterator<Item = &Version> + Clone {
-        self.versions.range((height.0 - self.oldest_readable().0) as usize + 1..)
+        self.versions.after(height)
     }
 
     fn newest(&self) -> &Version {
-        self.versions.back().expect("there is always a version")
+        self.versions.newest()
     }
 }

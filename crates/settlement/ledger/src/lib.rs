@@ -3,6 +3,9 @@
 //! The [`Ledger`] runs ahead of the decision and can undo whatever is not committed. Reads and snapshots
 //! see committed state only. It starts no threads, has no clock, reads a disk only through a [`Shelf`] of old names, and
 //! every result is a function of the chain.
+//!
+//! An execution has three stages, which may run on three threads: [`Preparer::prepare`], [`Ledger::decide`] and
+//! [`Decided::finish`]. Only the second needs the ledger.
 
 mod account_orders;
 mod accounts;
@@ -14,6 +17,7 @@ mod cutter;
 mod entries;
 mod genesis;
 mod governance;
+mod hashing;
 mod holds;
 mod import;
 mod index;
@@ -40,9 +44,11 @@ mod snapshot;
 mod state;
 mod suspension;
 mod tables;
+mod versions;
 
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
+pub use hashing::Decided;
 pub use import::Import;
 pub use inherit::Inheritance;
 pub use ledger::Ledger;
@@ -50,6 +56,7 @@ pub use names::{
     BookRecord, CutRecord, Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameReader, Names, Recall,
     Shelf, Shelved, Unreadable, Wanted, end_key, fate_by_name, name_key, rival_key,
 };
+pub use prepare::{Prepared, Preparer};
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;
 pub use replay::{FollowedAccounts, Replay};

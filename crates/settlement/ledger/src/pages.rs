@@ -26,31 +26,24 @@ impl Family {
     }
 }
 
-/// The default is *blank*: it stands for a page of zeros, and takes no memory.
+/// All the nodes below a page's root. The default is that of a blank page.
 #[derive(Clone, Default)]
-pub struct Page {
-    pub bytes: BytesMut,
-    /// All the nodes below the page's root.
-    families: Box<[Family]>,
-}
+pub struct Subtree(Box<[Family]>);
 
-impl Page {
-    /// A page whose leaves have yet to be hashed.
-    pub fn unhashed(bytes: Vec<u8>) -> Self {
-        Self {
-            bytes: Bytes::from(bytes).into(),
-            families: vec![Family::default(); LEVEL_STARTS[PAGE_DEPTH]].into(),
-        }
+impl Subtree {
+    pub fn over<const LEAF: usize>(page: &[u8]) -> Self {
+        let mut subtree = Self(vec![Family::default(); LEVEL_STARTS[PAGE_DEPTH]].into());
+        let leaves = page.as_chunks::<LEAF>().0;
+        rehash_within(std::slice::from_mut(&mut subtree), 0, (0..PAGE_LEAVES).collect(), leaves);
+        subtree
     }
 
-    pub fn hashed<const LEAF: usize>(bytes: Vec<u8>) -> Self {
-        let mut page = Self::unhashed(bytes);
-        rehash_within::<LEAF>(std::slice::from_mut(&mut page), 0, (0..PAGE_LEAVES).collect());
-        page
+    pub fn of_zeros<const LEAF: usize>() -> Self {
+        Self::over::<LEAF>(&vec![0; PAGE_LEAVES * LEAF])
     }
 
     pub fn is_blank(&self) -> bool {
-        self.bytes.is_empty()
+        self.0.is_empty()
     }
 
     pub fn root(&self) -> Digest {
@@ -59,7 +52,24 @@ impl Page {
 
     /// The one at this `level` on the path from a `leaf`.
     pub fn family(&self, level: usize, leaf: usize) -> &Family {
-        &self.families[family_above(level, leaf)]
+        &self.0[family_above(level, leaf)]
+    }
+}
+
+/// The default is *blank*: it stands for a page of zeros, and takes no memory.
+#[derive(Clone, Default)]
+pub struct Page {
+    pub bytes: BytesMut,
+    pub subtree: Subtree,
+}
+
+impl Page {
+    pub fn hashed<const LEAF: usize>(bytes: Vec<u8>) -> Self {
+        Self { subtree: Subtree::over::<LEAF>(&bytes), bytes: Bytes::from(bytes).into() }
+    }
+
+    pub fn root(&self) -> Digest {
+        self.subtree.root()
     }
 }
 
@@ -78,27 +88,27 @@ fn family_above(level: usize, leaf: usize) -> usize {
     LEVEL_STARTS[level] + ((leaf % PAGE_LEAVES) >> (2 * level + 2))
 }
 
-/// Hashes the `dirty` leaves, which ascend, and the nodes above them in their pages. `pages` are a table's from position
-/// `first` on. Returns the position and the new root of each page that has changed.
+/// Hashes the `leaves`, whose `dirty` positions ascend, and the nodes above them in their pages. `subtrees` are a table's
+/// from position `first` on. Returns the position and the new root of each page that has changed.
 pub fn rehash_within<const LEAF: usize>(
-    pages: &mut [Page],
+    subtrees: &mut [Subtree],
     first: usize,
     mut dirty: Vec<usize>,
+    leaves: &[[u8; LEAF]],
 ) -> Vec<(usize, [u8; 32])> {
-    dirty.dedup();
     let (page_of, mut digests) = (|leaf: usize| leaf / PAGE_LEAVES - first, Vec::with_capacity(dirty.len()));
     let leaf = |i: usize| {
-        let page = &pages[page_of(dirty[i])];
-        (0..PAGE_DEPTH).for_each(|level| prefetch(page.family(level, dirty[i])));
-        &page.bytes.as_chunks::<LEAF>().0[dirty[i] % PAGE_LEAVES]
+        let subtree = &subtrees[page_of(dirty[i])];
+        (0..PAGE_DEPTH).for_each(|level| prefetch(subtree.family(level, dirty[i])));
+        &leaves[i]
     };
     hash_each(&STATE_LEAF, dirty.len(), leaf, |_, digest| digests.push(digest));
     for level in 0..PAGE_DEPTH {
         for (&leaf, digest) in dirty.iter().zip(digests.drain(..)) {
-            pages[page_of(leaf)].families[family_above(level, leaf)].0[(leaf >> (2 * level)) % 4] = digest;
+            subtrees[page_of(leaf)].0[family_above(level, leaf)].0[(leaf >> (2 * level)) % 4] = digest;
         }
         dirty.dedup_by_key(|leaf| *leaf >> (2 * level + 2));
-        let family = |i: usize| pages[page_of(dirty[i])].family(level, dirty[i]).bytes();
+        let family = |i: usize| subtrees[page_of(dirty[i])].family(level, dirty[i]).bytes();
         hash_each(&STATE_NODE, dirty.len(), family, |_, digest| digests.push(digest));
     }
     dirty.into_iter().map(|leaf| leaf / PAGE_LEAVES).zip(digests).collect()

@@ -1,10 +1,10 @@
-//! All the work on a proposal's submissions that needs no state: decoding, hashing, and listing what they will touch.
-//! It needs no lock on the ledger.
+//! The first stage of an execution: all the work on a proposal's submissions that needs no state. It decodes them, hashes
+//! their ids, and lists what they will touch. The memory of one proposal serves a later one.
 
 use std::ops::Range;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use switchyard_crypto::prefetch;
-use switchyard_parallel as parallel;
 use switchyard_types::*;
 
 use crate::junk::may_change_keys;
@@ -13,8 +13,8 @@ use crate::register::{KEY_BYTES, Key};
 
 /// About how many transfers are pulled into the cache before the first of them is applied.
 const WINDOW_TRANSFERS: usize = 128;
-/// The work on fewer transfers is not worth waking a thread.
-pub const PART_TRANSFERS_MIN: usize = 2 * WINDOW_TRANSFERS;
+/// That is about 5 MB, or the proposals of 80 ms at 100,000 submissions a second.
+const SPARE_WINDOWS_MAX: usize = 64;
 
 /// A submission whose signature has been checked, with the hashes that admission needs.
 pub struct Candidate {
@@ -52,32 +52,125 @@ pub struct Window {
     pub actors: Vec<AccountId>,
     pub others: Vec<AccountId>,
     pub may_change_keys: bool,
+    /// Some have a name, or are orders.
+    pub may_need_names: bool,
+}
+
+/// The number of a candidate's window, and its place in that.
+pub type Place = (u32, u32);
+
+/// The batches of one proposal, ready for the ledger.
+#[derive(Default)]
+pub struct Prepared {
+    batches: Vec<Batch>,
+    pub(crate) windows: Vec<Window>,
+    transfers: usize,
+    /// Where the windows go afterwards.
+    spare: Option<SyncSender<Window>>,
+}
+
+impl Prepared {
+    pub fn batches(&self) -> &[Batch] {
+        &self.batches
+    }
+
+    pub(crate) fn submissions(&self) -> usize {
+        self.windows.iter().map(|window| window.candidates.len()).sum()
+    }
+
+    pub(crate) fn transfers(&self) -> usize {
+        self.transfers
+    }
+
+    /// It comes with its encoding.
+    pub(crate) fn submission(&self, (window, place): Place) -> (&Submission, &[u8]) {
+        let Candidate { submission, batch, bytes, .. } = &self.windows[window as usize].candidates[place as usize];
+        (submission, &self.batches[*batch as usize].bytes()[bytes.clone()])
+    }
+}
+
+impl Drop for Prepared {
+    fn drop(&mut self) {
+        if let Some(spare) = &self.spare {
+            self.windows.drain(..).for_each(|window| _ = spare.try_send(window));
+        }
+    }
 }
 
 /// A submission, the place of its batch, and where it starts in that.
 type Placed<'a> = (Glance<'a>, u32, usize);
 
-pub fn windows(batches: &[Batch]) -> Vec<Window> {
-    let (mut placed, mut ends, mut open_transfers) = (Vec::new(), vec![0], 0);
-    for (number, batch) in (0..).zip(batches) {
-        let mut start = 0;
-        for glance in batch.glances() {
-            if open_transfers >= WINDOW_TRANSFERS {
-                ends.push(placed.len());
-                open_transfers = 0;
-            }
-            placed.push((glance, number, start));
-            start += glance.encoding.len();
-            open_transfers += glance.weight;
-        }
-    }
-    ends.push(placed.len());
-    ends.windows(2).map(|ends| Window::new(&placed[ends[0]..ends[1]])).collect()
+/// The default keeps no windows, and suits a single proposal.
+#[derive(Default)]
+pub struct Preparer {
+    spare_windows: Option<(SyncSender<Window>, Receiver<Window>)>,
+    decoder: SubmissionDecoder,
+    /// What the marks of a window's contents hash.
+    contents: Vec<u8>,
 }
 
-/// In a replay other cores have allocated them, which makes freeing them slow.
-pub fn discard(windows: Vec<Window>) {
-    parallel::discard(windows.len() * WINDOW_TRANSFERS >= 2 * PART_TRANSFERS_MIN, windows);
+impl Preparer {
+    /// One that uses its memory again.
+    pub fn lasting() -> Self {
+        Self { spare_windows: Some(sync_channel(SPARE_WINDOWS_MAX)), ..Self::default() }
+    }
+
+    /// The `batches` must have been checked.
+    pub fn prepare(&mut self, batches: &[Batch]) -> Prepared {
+        let (mut windows, mut placed) = (Vec::new(), Vec::with_capacity(WINDOW_TRANSFERS));
+        let (mut transfers, mut open_transfers) = (0, 0);
+        for (number, batch) in (0..).zip(batches) {
+            let mut start = 0;
+            for glance in batch.glances() {
+                placed.push((glance, number, start));
+                start += glance.encoding.len();
+                (transfers, open_transfers) = (transfers + glance.weight, open_transfers + glance.weight);
+                if open_transfers >= WINDOW_TRANSFERS {
+                    windows.push(self.window(&placed));
+                    placed.clear();
+                    open_transfers = 0;
+                }
+            }
+        }
+        windows.extend((!placed.is_empty()).then(|| self.window(&placed)));
+        let spare = self.spare_windows.as_ref().map(|(spare, _)| spare.clone());
+        Prepared { batches: batches.to_vec(), windows, transfers, spare }
+    }
+
+    fn window(&mut self, placed: &[Placed]) -> Window {
+        let spare = self.spare_windows.as_ref().and_then(|(_, spare)| spare.try_recv().ok());
+        let Window { mut candidates, mut actors, mut others, .. } = spare.unwrap_or_default();
+        candidates.iter_mut().for_each(|old| self.decoder.reuse(&mut old.submission));
+        candidates.clear();
+        candidates.reserve_exact(placed.len());
+        [&mut actors, &mut others].into_iter().for_each(Vec::clear);
+        let id_keys = id_keys(placed.iter().map(|(glance, ..)| (glance.scope, glance.id)));
+        let mut window = Window { candidates, id_keys, actors, others, ..Window::default() };
+        let (contents, mut ends) = (&mut self.contents, Vec::with_capacity(placed.len() + 1));
+        contents.clear();
+        ends.push(0);
+        for (&(glance, batch, start), &id_key) in placed.iter().zip(&window.id_keys) {
+            let (submission, bytes) = (self.decoder.decode(&glance), start..start + glance.encoding.len());
+            let content = &submission.content;
+            content.copy_name_and_action(&glance.encoding[Submission::CONTENT_OFFSET..], contents);
+            ends.push(contents.len());
+            content.lines().for_each(|line| {
+                let (actor, &Transfer { from, to, .. }) = (line.actor(), line.transfer);
+                if window.actors.last() != Some(&actor) {
+                    window.actors.push(actor);
+                }
+                window.others.push(if actor == from { to } else { from });
+            });
+            window.may_change_keys |= may_change_keys(&content.action);
+            window.may_need_names |= glance.is_named || glance.is_order;
+            window.candidates.push(Candidate { submission, batch, bytes, id_key, contents: [0; 8] });
+        }
+        let marks = contents_marks(&Vec::from_iter(ends.windows(2).map(|ends| &contents[ends[0]..ends[1]])));
+        window.candidates.iter_mut().zip(marks).for_each(|(candidate, mark)| candidate.contents = mark);
+        let operating = window.candidates.iter().filter(|candidate| candidate.operation_count() > 0);
+        window.records = Content::record_ids_of(operating.map(|candidate| &candidate.submission.content));
+        window
+    }
 }
 
 impl Window {
@@ -94,31 +187,5 @@ impl Window {
             }
             candidate
         })
-    }
-
-    fn new(placed: &[Placed]) -> Self {
-        let id_keys = id_keys(placed.iter().map(|(glance, ..)| (glance.scope, glance.id)));
-        let mut window = Self { candidates: Vec::with_capacity(placed.len()), id_keys, ..Self::default() };
-        let (mut contents, mut ends) = (Vec::with_capacity(128 * WINDOW_TRANSFERS), vec![0]);
-        for (&(glance, batch, start), &id_key) in placed.iter().zip(&window.id_keys) {
-            let (submission, bytes) = (glance.decode(), start..start + glance.encoding.len());
-            let content = &submission.content;
-            content.copy_name_and_action(&glance.encoding[Submission::CONTENT_OFFSET..], &mut contents);
-            ends.push(contents.len());
-            content.lines().for_each(|line| {
-                let (actor, &Transfer { from, to, .. }) = (line.actor(), line.transfer);
-                if window.actors.last() != Some(&actor) {
-                    window.actors.push(actor);
-                }
-                window.others.push(if actor == from { to } else { from });
-            });
-            window.may_change_keys |= may_change_keys(&content.action);
-            window.candidates.push(Candidate { submission, batch, bytes, id_key, contents: [0; 8] });
-        }
-        let marks = contents_marks(&Vec::from_iter(ends.windows(2).map(|ends| &contents[ends[0]..ends[1]])));
-        window.candidates.iter_mut().zip(marks).for_each(|(candidate, mark)| candidate.contents = mark);
-        let operating = window.candidates.iter().filter(|candidate| candidate.operation_count() > 0);
-        window.records = Content::record_ids_of(operating.map(|candidate| &candidate.submission.content));
-        window
     }
 }

@@ -10,7 +10,6 @@ use crate::Ledger;
 use crate::memo::id_key;
 use crate::names::{BookRecord, NamePage, Names, Recall, Unreadable};
 use crate::register::Key;
-use crate::state::Version;
 use crate::tables::Later;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,15 +114,15 @@ impl Ledger {
         Ok(Reading {
             height,
             account,
-            proof: AccountProof::Tables { summary: self.version(height).summary, leaves },
+            proof: AccountProof::Tables { summary: self.version(height).summary(), leaves },
         })
     }
 
     /// The currencies at a recent height, by number, within their proof.
     pub fn currencies(&self, height: Height) -> Result<CurrenciesProof, ReadError> {
         self.check_readable(height)?;
-        let Version { summary, outline, .. } = self.version(height);
-        Ok(CurrenciesProof { summary: *summary, currencies: outline.currencies.to_vec() })
+        let version = self.version(height);
+        Ok(CurrenciesProof { summary: version.summary(), currencies: version.outline.currencies.to_vec() })
     }
 
     /// The roster at a recent height.
@@ -139,7 +138,7 @@ impl Ledger {
         Ok(self.state.holds.find(id).map(|found| found.cell).into_iter().chain(former).find_map(|cell| {
             let record = self.record_at(cell, height).filter(|record| record.id == *id)?;
             let leaf = self.prove(Table::Holds, cell, height);
-            Some((record, HoldProof { summary: self.version(height).summary, cell, leaf }))
+            Some((record, HoldProof { summary: self.version(height).summary(), cell, leaf }))
         }))
     }
 

@@ -11,6 +11,7 @@ use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::Words;
+use crate::holds::TryBounds;
 use crate::key_changes::KeyChangeBounds;
 use crate::members::Members;
 use crate::memo::ID_MEMO_BYTES;
@@ -160,6 +161,7 @@ impl Restorer {
             governance: outline.governance,
             added: outline.added,
             key_change_bounds: KeyChangeBounds::new(self.tip.header.time),
+            try_bounds: TryBounds::new(self.tip.header.time),
         };
         Ok(Ledger::at(state, self.tip.header, self.tip.anchor.id))
     }

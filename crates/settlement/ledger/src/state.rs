@@ -8,9 +8,10 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
 use crate::accounts::Accounts;
+use crate::column::Changes;
 use crate::currencies::opening_currencies;
 use crate::governance::Governance;
-use crate::holds::Holds;
+use crate::holds::{Holds, TryBounds};
 use crate::import::Import;
 use crate::key_changes::KeyChangeBounds;
 use crate::members::Members;
@@ -19,7 +20,7 @@ use crate::names::{Book, BookEnd, NamePage, OrderQuota, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
 use crate::shares::{Capacity, Shares};
 use crate::slots::Fill;
-use crate::tables::{BlockUndo, PerTable, TableOutline};
+use crate::tables::{BlockUndo, PerTable, TableChanges, TableOutline};
 
 const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
 
@@ -63,6 +64,7 @@ pub struct Additions {
     pub orders: OrderQuota,
     pub import: Option<Arc<Import>>,
     pub members: Arc<Members>,
+    /// Only the outline of a hashed block has the true ones.
     pub peaks: Peaks,
 }
 
@@ -81,6 +83,10 @@ impl Outline {
         self.tables[Table::Balances as usize].fill.cells
     }
 
+    fn set_roots(&mut self, roots: PerTable<Digest>) {
+        self.tables.iter_mut().zip(roots).for_each(|(table, root)| table.root = root);
+    }
+
     pub fn summary(&self) -> StateSummary {
         let Self { tables, currencies, ids, governance, added } = self;
         StateSummary {
@@ -92,13 +98,45 @@ impl Outline {
     }
 }
 
-/// The state as one block left it.
+/// What one block has changed, for the trees.
+pub struct StateChanges {
+    /// None leaves the tables' trees to a later block.
+    tables: Option<TableChanges>,
+    name_counts: Changes<{ Table::Balances.leaf_bytes() }>,
+}
+
+impl StateChanges {
+    /// Brings the trees up to date, and puts their roots in the block's `outline`. Blocks must come in their order.
+    pub fn hash(self, undo: &BlockUndo, outline: &mut Outline) {
+        outline.added.quota.root = self.name_counts.hash(&undo.name_counts);
+        outline.set_roots(self.tables.map(|tables| tables.hash(undo)).unwrap_or_default());
+    }
+}
+
+/// The state as one block left it. Until the block is [hashed](crate::hashing), it lacks its roots and all that follows
+/// from its parent's hash.
+#[derive(Clone)]
 pub struct Version {
     pub header: Header,
     pub outline: Outline,
-    pub summary: StateSummary,
+    summary: Option<StateSummary>,
     /// Leads back to the version before.
     pub undo: Arc<BlockUndo>,
+}
+
+impl Version {
+    pub fn draft(header: Header, outline: Outline, undo: Arc<BlockUndo>) -> Self {
+        Self { header, outline, summary: None, undo }
+    }
+
+    /// For a version whose outline is complete.
+    pub fn summarise(&mut self) -> StateSummary {
+        *self.summary.insert(self.outline.summary())
+    }
+
+    pub fn summary(&self) -> StateSummary {
+        self.summary.expect("a committed block has been hashed")
+    }
 }
 
 pub struct State {
@@ -112,6 +150,7 @@ pub struct State {
     pub governance: Arc<Governance>,
     pub added: Additions,
     pub key_change_bounds: KeyChangeBounds,
+    pub try_bounds: TryBounds,
 }
 
 impl State {
@@ -126,6 +165,7 @@ impl State {
             governance: Arc::new(Governance::new(genesis)),
             added: Additions::default(),
             key_change_bounds: KeyChangeBounds::new(Timestamp(0)),
+            try_bounds: TryBounds::new(Timestamp(0)),
             charter,
         }
     }
@@ -143,10 +183,18 @@ impl State {
         Arc::make_mut(&mut self.governance)
     }
 
-    /// Holds between blocks only.
+    /// Holds only before the first block is executed.
     pub fn outline(&self) -> Outline {
+        let mut outline = self.outline_without_roots();
+        outline.added.quota.root = self.quota.counts.root();
+        outline.set_roots(self.table_roots());
+        outline
+    }
+
+    /// Holds between blocks only.
+    pub fn outline_without_roots(&self) -> Outline {
         Outline {
-            tables: self.table_outlines(),
+            tables: self.table_fills().map(|fill| TableOutline { root: Digest::ZERO, fill }),
             currencies: self.currencies.clone(),
             ids: self.ids.extent(),
             governance: self.governance.clone(),
@@ -154,15 +202,15 @@ impl State {
         }
     }
 
-    /// Unless it `hashes_tables`, their trees and their undo are left to the next block that does.
-    pub fn close_block(&mut self, hashes_tables: bool) -> BlockUndo {
+    /// Unless it `ends_tables`, their trees and their undo are left to the next block that does.
+    pub fn end_block(&mut self, ends_tables: bool) -> (BlockUndo, StateChanges) {
         self.ids.close_run();
         self.book.close_block();
-        let name_counts = self.quota.counts.close_block();
         (self.added.book, self.added.quota) = (self.book.end(), self.quota.outline());
-        let mut undo = if hashes_tables { self.close_tables() } else { BlockUndo::default() };
-        undo.name_counts = name_counts;
-        undo
+        let (undo, tables) = ends_tables.then(|| self.end_tables()).unzip();
+        let (mut undo, name_counts) = (undo.unwrap_or_default(), self.quota.counts.end_block());
+        undo.name_counts = name_counts.0;
+        (undo, StateChanges { tables, name_counts: name_counts.1 })
     }
 
     /// Undoes the newest block.

@@ -1,15 +1,13 @@
 //! All the [`Table`]s together: closing a block, undoing it, and reading any of them as it was some blocks ago.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_parallel::join;
 use switchyard_types::*;
 
 use crate::accounts::{Accounts, Words};
-use crate::column::{Capture, Column, Undo};
+use crate::column::{Capture, Changes, Column, Undo};
 use crate::holds::{Departures, HOLD_CELL_BYTES, Holds};
 use crate::keys::{KEY_CELL_BYTES, Keys};
 use crate::pages::{PAGE_LEAVES, Page};
-use crate::prepare::PART_TRANSFERS_MIN;
 use crate::slots::{Fill, Slots};
 use crate::state::State;
 
@@ -45,6 +43,29 @@ impl BlockUndo {
         keys.note(&self.keys);
         holds.note(&self.holds);
         name_counts.note(&self.name_counts);
+    }
+}
+
+/// What one block has changed in the tables, for their trees.
+pub struct TableChanges {
+    balances: Changes<{ Table::Balances.leaf_bytes() }>,
+    holders: Changes<{ Table::Holders.leaf_bytes() }>,
+    reserves: Changes<{ Table::Reserves.leaf_bytes() }>,
+    keys: Changes<{ Table::Keys.leaf_bytes() }>,
+    holds: Changes<{ Table::Holds.leaf_bytes() }>,
+}
+
+impl TableChanges {
+    /// As [`Changes::hash`], for each table.
+    pub fn hash(self, undo: &BlockUndo) -> PerTable<Digest> {
+        let Self { balances, holders, reserves, keys, holds } = self;
+        [
+            balances.hash(&undo.balances),
+            holders.hash(&undo.holders),
+            reserves.hash(&undo.reserves),
+            keys.hash(&undo.keys),
+            holds.hash(&undo.holds),
+        ]
     }
 }
 
@@ -114,30 +135,35 @@ pub fn from_pages(outlines: PerTable<TableOutline>, pages: PerTable<Vec<Page>>) 
 }
 
 impl State {
-    pub fn table_outlines(&self) -> PerTable<TableOutline> {
-        let (accounts, holds) = (&self.accounts, &self.holds.slots);
-        let fill = Fill { cells: accounts.count, free: 0 };
-        let all = [
-            (accounts.balances.root(), fill),
-            (accounts.holders.root(), fill),
-            (accounts.reserves.column.root(), accounts.reserves.fill),
-            (accounts.keys.slots.column.root(), accounts.keys.slots.fill),
-            (holds.column.root(), holds.fill),
-        ];
-        all.map(|(root, fill)| TableOutline { root, fill })
+    pub fn table_fills(&self) -> PerTable<Fill> {
+        let (accounts, fill) = (&self.accounts, Fill { cells: self.accounts.count, free: 0 });
+        [fill, fill, accounts.reserves.fill, accounts.keys.slots.fill, self.holds.slots.fill]
     }
 
-    pub fn close_tables(&mut self) -> BlockUndo {
-        let (Accounts { balances, holders, reserves, keys, .. }, holds) =
-            (&mut self.accounts, &mut self.holds.slots.column);
-        let is_long = |writes| writes >= PART_TRANSFERS_MIN;
-        let ((balances, reserves, keys), (holds, holders)) = join(
-            is_long(holds.writes() + holders.writes()),
-            || (balances.close_block(), reserves.column.close_block(), keys.slots.column.close_block()),
-            || join(is_long(holders.writes()), || holds.close_block(), || holders.close_block()),
-        );
-        let departures = self.holds.take_departures();
-        BlockUndo { balances, holders, reserves, keys, holds, departures, name_counts: Undo::default() }
+    /// Those of the newest block that has been hashed.
+    pub fn table_roots(&self) -> PerTable<Digest> {
+        Table::ALL.map(|table| with_table!(self, table, |column, _part| column.root()))
+    }
+
+    pub fn end_tables(&mut self) -> (BlockUndo, TableChanges) {
+        let mut undo = BlockUndo { departures: self.holds.take_departures(), ..BlockUndo::default() };
+        let accounts = &mut self.accounts;
+        fn end<const CELL: usize, const LEAF: usize>(
+            column: &mut Column<CELL, LEAF>,
+            undo: &mut Undo<CELL>,
+        ) -> Changes<LEAF> {
+            let changes;
+            (*undo, changes) = column.end_block();
+            changes
+        }
+        let changes = TableChanges {
+            balances: end(&mut accounts.balances, &mut undo.balances),
+            holders: end(&mut accounts.holders, &mut undo.holders),
+            reserves: end(&mut accounts.reserves.column, &mut undo.reserves),
+            keys: end(&mut accounts.keys.slots.column, &mut undo.keys),
+            holds: end(&mut self.holds.slots.column, &mut undo.holds),
+        };
+        (undo, changes)
     }
 
     /// Undoes the newest block.

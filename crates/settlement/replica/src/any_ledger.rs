@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use switchyard_application::{Application, Fetcher, PieceError, Restore, Snapshot, StateSize, Unreadable};
-use switchyard_ledger::{self as live, Inheritance, Ledger, NamePage, ReadError, Reading};
+use switchyard_ledger::{self as live, Decided, Inheritance, Ledger, NamePage, Prepared, ReadError, Reading};
 use switchyard_legacy as legacy;
 use switchyard_types::*;
 
@@ -116,6 +116,27 @@ impl AnyLedger {
         match &self.0 {
             Stage::Old(old) => old.ledger.certified(),
             Stage::Live(ledger) => Ledger::certified(ledger),
+        }
+    }
+
+    /// As [`Application::fetcher`], for batches that have been `prepared`.
+    pub(crate) fn fetcher_for(&self, prepared: Prepared) -> Fetcher<Fetched> {
+        let Ok(shelved) = self.live().map(Ledger::shelved) else { return self.fetcher() };
+        Box::new(|_| shelved.fetch_for(prepared).map(Fetched::Live))
+    }
+
+    /// As [`Ledger::decide`]. A ledger of an earlier version hashes its blocks at once.
+    pub(crate) fn decide(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        fetched: Fetched,
+    ) -> Result<Decided, Unreadable> {
+        match (&mut self.0, fetched) {
+            (Stage::Old(old), _) if proposal.rules() == Rules::Version3 => Ok(old.upgrade(proposal).into()),
+            (Stage::Old(old), Fetched::Old(names)) => old.ledger.execute(proposal, batches, names).map(Decided::from),
+            (Stage::Live(ledger), Fetched::Live(names)) => ledger.decide(proposal, batches, names),
+            _ => panic!("a commit has come between the fetch and the execution"),
         }
     }
 
@@ -236,14 +257,7 @@ impl Application for AnyLedger {
         batches: &[Batch],
         fetched: Fetched,
     ) -> Result<Execution, Unreadable> {
-        match (&mut self.0, fetched) {
-            (Stage::Old(old), _) if proposal.rules() == Rules::Version3 => Ok(old.upgrade(proposal)),
-            (Stage::Old(old), Fetched::Old(names)) => old.ledger.execute(proposal, batches, names),
-            (Stage::Live(ledger), Fetched::Live(names)) => {
-                Application::execute(&mut **ledger, proposal, batches, names)
-            }
-            _ => panic!("a commit has come between the fetch and the execution"),
-        }
+        self.decide(proposal, batches, fetched).map(Decided::finish)
     }
 
     fn skim(&mut self, step: &Step, fetched: Fetched) -> Result<Execution, Unreadable> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use switchyard_application::{Application, Unreadable};
 use switchyard_engine::LedgerJob;
+use switchyard_ledger::{Decided, Prepared, Preparer};
 use switchyard_types::*;
 
 use crate::any_ledger::Fetched;
@@ -19,10 +20,28 @@ const SKIMMED_TRANSFERS_MAX: u32 = 100_000;
 /// A fetch takes about as long as an execution, so a few at once keep a replay fed.
 const FETCHES_AT_ONCE: usize = 3;
 
+/// A job, with its submissions decoded if another thread has done that.
+pub struct PreparedJob(LedgerJob, Option<Prepared>);
+
+impl PreparedJob {
+    pub fn new(job: LedgerJob, preparer: &mut Preparer) -> Self {
+        let LedgerJob::Execute { batches, .. } = &job else { return job.into() };
+        let prepared = preparer.prepare(batches);
+        Self(job, Some(prepared))
+    }
+}
+
+impl From<LedgerJob> for PreparedJob {
+    fn from(job: LedgerJob) -> Self {
+        Self(job, None)
+    }
+}
+
 pub struct Executor {
     pub(crate) ledger: Arc<RwLock<AnyLedger>>,
     pub(crate) archive: Arc<Archive>,
     pub(crate) trigger: Trigger,
+    preparer: Preparer,
     is_stopped: bool,
     /// Since the last state root that a replay has computed.
     skimmed_transfers: u32,
@@ -30,7 +49,7 @@ pub struct Executor {
 
 impl Executor {
     pub(crate) fn new(ledger: Arc<RwLock<AnyLedger>>, archive: Arc<Archive>, trigger: Trigger) -> Self {
-        Self { ledger, archive, trigger, is_stopped: false, skimmed_transfers: 0 }
+        Self { ledger, archive, trigger, preparer: Preparer::lasting(), is_stopped: false, skimmed_transfers: 0 }
     }
 
     /// From now on it executes nothing.
@@ -41,10 +60,15 @@ impl Executor {
     /// Returns the answer to an `Execute`. If the names that it needs are damaged there is none, to it or to any
     /// later one: the validator stands still until the chores have mended them and asked for a new start.
     pub fn run(&mut self, job: LedgerJob) -> Option<Arc<Execution>> {
+        self.decide(job.into()).map(|decided| Arc::new(decided.finish()))
+    }
+
+    /// As [`Self::run`], but it leaves the hashing to whoever gets the answer.
+    pub fn decide(&mut self, PreparedJob(job, prepared): PreparedJob) -> Option<Decided> {
         match job {
             LedgerJob::Execute { .. } if self.is_stopped => {}
-            LedgerJob::Execute { proposal, batches } => match self.execute(&proposal, &batches) {
-                Ok(execution) => return Some(Arc::new(execution)),
+            LedgerJob::Execute { proposal, batches } => match self.execute(&proposal, &batches, prepared) {
+                Ok(decided) => return Some(decided),
                 Err(Unreadable) => {
                     self.is_stopped = true;
                     self.archive.restart_when_whole();
@@ -59,14 +83,16 @@ impl Executor {
     }
 
     /// Reads of the ledger go on while the disk is awaited.
-    fn fetch_names(&self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
-        let fetch = self.ledger.read().fetcher();
-        fetch(batches)
-    }
-
-    fn execute(&self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
-        let names = self.fetch_names(batches)?;
-        self.ledger.write().execute(proposal, batches, names)
+    fn execute(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        prepared: Option<Prepared>,
+    ) -> Result<Decided, Unreadable> {
+        let prepared = prepared.unwrap_or_else(|| self.preparer.prepare(batches));
+        let fetch = self.ledger.read().fetcher_for(prepared);
+        let names = fetch(batches)?;
+        self.ledger.write().decide(proposal, batches, names)
     }
 
     fn commit(&mut self, commit: &Commit, is_snapshot_due: bool) {

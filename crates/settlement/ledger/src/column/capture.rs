@@ -21,8 +21,9 @@ pub struct Capture {
 impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     /// It must be [told](Capture::note) of every later block that is committed, which may be among these `undos`.
     pub fn capture_before<'a>(&self, undos: impl Undos<'a, CELL>) -> Capture {
-        let mut levels = self.levels.clone();
-        undos.rev().for_each(|undo| put_back(&mut levels, &undo.nodes));
+        let tree = self.tree.read();
+        let mut levels = tree.levels.clone();
+        undos.rev().for_each(|undo| put_back(&mut levels, undo.nodes()));
         let overwritten = vec![Vec::new(); self.pages.len()];
         Capture { levels, overwritten, pages_taken: 0, cell_bytes: CELL, page_cells: Self::PAGE_CELLS }
     }

@@ -1,19 +1,36 @@
-//! Brings a column's tree up to date with what a block has written.
+//! Ends a block in a column, and copies out what its tree needs to follow.
 
-use std::cell::LazyCell;
-
-use switchyard_crypto::hash_each;
+use switchyard_crypto::prefetch;
 use switchyard_parallel as parallel;
 use switchyard_types::*;
 
-use super::{Column, Undo, node_key};
-use crate::pages::{PAGE_LEAVES, rehash_within};
+use super::tree::{Copies, SharedTree};
+use super::{Column, Undo};
+use crate::pages::{PAGE_LEAVES, Subtree};
 
-/// Hashing fewer leaves is not worth waking a thread.
-const PART_LEAVES_MIN: usize = 256;
+/// A leaf is pulled into the cache so many leaves before it is copied.
+const LEAVES_AHEAD: usize = 8;
 
-/// Pages' positions, which ascend, with their roots.
-type Roots = Vec<(usize, [u8; 32])>;
+/// What one block has changed in a column. It does not borrow the cells.
+#[must_use]
+pub struct Changes<const LEAF: usize> {
+    tree: SharedTree<LEAF>,
+    changed: Copies<LEAF>,
+    added: Vec<Subtree>,
+}
+
+impl<const LEAF: usize> Changes<LEAF> {
+    /// Brings the tree up to date, completes the block's `undo`, and returns the new root. Blocks must come in their order.
+    pub fn hash<const CELL: usize>(self, undo: &Undo<CELL>) -> Digest {
+        if self.changed.leaves.is_empty() && self.added.is_empty() {
+            return self.tree.read().root();
+        }
+        // A reader of the tree must find the old nodes of just those blocks that have changed it.
+        let mut tree = self.tree.write();
+        undo.nodes.set(tree.update(&self.changed, self.added)).expect("a block is hashed once");
+        tree.root()
+    }
+}
 
 /// By ascending key. A radix sort is stable, and several times as fast as comparing.
 pub fn sorted_by_key(mut sorted: Vec<(u32, u32)>) -> Vec<(u32, u32)> {
@@ -39,67 +56,38 @@ fn first_of_each<T: Copy>(entries: &[(u32, T)]) -> Vec<(u32, T)> {
 }
 
 impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
-    /// Brings the tree up to date with all that was written since the last call.
-    pub fn close_block(&mut self) -> Undo<CELL> {
-        let cells = first_of_each(&self.written);
+    /// Covers all that was written since the last call. A new page is rare, and is hashed here in place of a copy.
+    pub fn end_block(&mut self) -> (Undo<CELL>, Changes<LEAF>) {
+        let cells = if self.written.is_empty() { Vec::new() } else { first_of_each(&self.written) };
         self.written.clear();
-
-        let new_pages = self.pages_hashed..self.pages.len();
-        let mut leaves =
-            Vec::from_iter(Self::leaves_of(&cells).take_while(|leaf| leaf / PAGE_LEAVES < new_pages.start));
-        let filled = new_pages.clone().filter(|page| !self.pages[*page].is_blank());
-        leaves.extend(filled.flat_map(|page| page * PAGE_LEAVES..(page + 1) * PAGE_LEAVES));
-        let mut roots = self.rehash_pages(leaves);
-        roots.retain(|(position, _)| *position < new_pages.start);
-        roots.extend(self.take_in_new_pages());
-        Undo { nodes: self.raise(roots), cells }
+        self.edition += u64::from(!cells.is_empty());
+        let changed = self.copy_leaves(&cells);
+        let added = parallel::map(&self.pages[self.pages_closed..], |page| match page.is_empty() {
+            true => Subtree::default(),
+            false => Subtree::over::<LEAF>(page),
+        });
+        self.pages_closed = self.pages.len();
+        (Undo { cells, nodes: Default::default() }, Changes { tree: self.tree.clone(), changed, added })
     }
 
-    /// Hashes the `dirty` leaves, which ascend, up to their pages' roots.
-    pub(super) fn rehash_pages(&mut self, mut dirty: Vec<usize>) -> Roots {
-        dirty.dedup();
-        let share = dirty.len().div_ceil(parallel::parts(dirty.len(), PART_LEAVES_MIN));
-        let (mut dirty, mut pages, mut first, mut parts) = (&dirty[..], &mut self.pages[..], 0, Vec::new());
-        while let Some(last) = dirty[..share.min(dirty.len())].last() {
-            let end = last / PAGE_LEAVES + 1;
-            let leaves = dirty.split_off(..dirty.partition_point(|leaf| leaf / PAGE_LEAVES < end));
-            let own = pages.split_off_mut(..end - first).zip(leaves).expect("every leaf lies in a page");
-            parts.push((own, std::mem::replace(&mut first, end)));
+    /// Ends the block and hashes it. Every earlier one must have been hashed.
+    pub fn close_block(&mut self) -> Undo<CELL> {
+        let (undo, changes) = self.end_block();
+        changes.hash(&undo);
+        undo
+    }
+
+    /// The leaves of those `cells` that lie in closed pages.
+    pub(super) fn copy_leaves(&self, cells: &[(u32, [u8; CELL])]) -> Copies<LEAF> {
+        let mut positions = Vec::from_iter(cells.iter().map(|(number, _)| *number as usize / Self::LEAF_CELLS));
+        positions.truncate(positions.partition_point(|leaf| leaf / PAGE_LEAVES < self.pages_closed));
+        positions.dedup();
+        let leaf = |leaf: &usize| &self.pages[leaf / PAGE_LEAVES].as_chunks::<LEAF>().0[leaf % PAGE_LEAVES];
+        let mut leaves = Vec::with_capacity(positions.len());
+        for (place, position) in positions.iter().enumerate() {
+            positions.get(place + LEAVES_AHEAD).map(leaf).into_iter().for_each(prefetch);
+            leaves.extend_from_slice(std::slice::from_ref(leaf(position)));
         }
-        parallel::map(parts, |((pages, leaves), first)| rehash_within::<LEAF>(pages, first, leaves.to_vec()))
-            .concat()
-    }
-
-    /// Makes room in the tree for the pages that it does not cover yet, which are hashed or blank.
-    pub(super) fn take_in_new_pages(&mut self) -> Roots {
-        let (first, blank) = (self.pages_hashed, LazyCell::new(|| Self::page_of(Vec::new()).root()));
-        self.fit_levels();
-        (first..)
-            .zip(self.pages[first..].iter().map(|page| if page.is_blank() { blank.0 } else { page.root().0 }))
-            .collect()
-    }
-
-    /// Puts the `roots` in the tree, and hashes all above them. Returns the nodes for an [`Undo`].
-    pub(super) fn raise(&mut self, roots: Roots) -> Vec<(u32, [u8; 32])> {
-        let (mut dirty, mut digests): (Vec<_>, Vec<_>) = roots.into_iter().unzip();
-        let (top, mut overwritten) = (self.levels.len() - 1, Vec::new());
-        for (level, families) in self.levels.iter_mut().enumerate() {
-            for (position, digest) in dirty.iter_mut().zip(digests.drain(..)) {
-                let node = &mut families[*position / 4].0[*position % 4];
-                overwritten.push((node_key(level, *position), std::mem::replace(node, digest)));
-                *position /= 4;
-            }
-            dirty.dedup();
-            if level < top {
-                hash_each(
-                    &STATE_NODE,
-                    dirty.len(),
-                    |i| families[dirty[i]].bytes(),
-                    |_, node| digests.push(node),
-                );
-            }
-        }
-        overwritten.shrink_to_fit();
-        overwritten
+        Copies { positions, leaves }
     }
 }

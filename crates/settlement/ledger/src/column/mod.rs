@@ -1,43 +1,37 @@
 //! One table with its Merkle tree, now and as it was some blocks ago.
 //!
-//! Cells lie in pages, each a whole subtree. A block's [`Undo`] keeps the old cells, and the
+//! Cells lie in pages, each under a whole subtree. A block's [`Undo`] keeps the old cells, and the
 //! old nodes from the pages' roots upwards. Old nodes within a page are hashed again when asked for.
+//!
+//! The tree may be some blocks behind the cells. A method named `before` is right all the same, if it undoes those blocks.
 
 mod capture;
 mod closing;
 mod proving;
+mod tree;
 
+use std::sync::OnceLock;
+
+use bytes::BytesMut;
 pub use capture::Capture;
-pub use closing::sorted_by_key;
+pub use closing::{Changes, sorted_by_key};
 use switchyard_types::*;
 
-use crate::pages::{Family, PAGE_DEPTH, PAGE_LEAVES, Page};
-
-type Level = Vec<Family>;
+use self::tree::{Level, OldNodes, SharedTree, node_key, put_back};
+use crate::pages::{PAGE_DEPTH, PAGE_LEAVES, Page};
 
 /// What one block overwrote.
 #[derive(Default)]
 pub struct Undo<const CELL: usize> {
     /// By ascending number.
     pub cells: Vec<(u32, [u8; CELL])>,
-    /// By ascending [`node_key`].
-    nodes: Vec<(u32, [u8; 32])>,
+    /// Set once the block has changed the tree.
+    nodes: OnceLock<OldNodes>,
 }
 
 /// Those of the newest blocks, oldest first. A method named `before` answers as if they were undone.
 pub trait Undos<'a, const CELL: usize>: DoubleEndedIterator<Item = &'a Undo<CELL>> + Clone {}
 impl<'a, const CELL: usize, T: DoubleEndedIterator<Item = &'a Undo<CELL>> + Clone> Undos<'a, CELL> for T {}
-
-fn node_key(level: usize, position: usize) -> u32 {
-    (level << 24 | position) as u32
-}
-
-fn put_back(levels: &mut [Level], nodes: &[(u32, [u8; 32])]) {
-    for (key, node) in nodes {
-        let (level, position) = (*key as usize >> 24, *key as usize & 0xff_ffff);
-        levels[level][position / 4].0[position % 4] = *node;
-    }
-}
 
 /// The entries of a sorted list whose keys are among the `count` from `first`.
 fn within<T>(sorted: &[(u32, T)], first: u32, count: usize) -> impl Iterator<Item = &(u32, T)> {
@@ -47,19 +41,25 @@ fn within<T>(sorted: &[(u32, T)], first: u32, count: usize) -> impl Iterator<Ite
 
 impl<const CELL: usize> Undo<CELL> {
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.cells[..]) + size_of_val(&self.nodes[..])
+        size_of_val(&self.cells[..]) + size_of_val(self.nodes())
+    }
+
+    fn nodes(&self) -> &[(u32, [u8; 32])] {
+        self.nodes.get().map_or(&[], Vec::as_slice)
     }
 }
 
-/// A leaf has `LEAF` bytes. A node with no page below it is zero.
+/// A leaf has `LEAF` bytes.
 pub struct Column<const CELL: usize, const LEAF: usize> {
-    pages: Vec<Page>,
-    /// From the pages' roots up to the table's.
-    levels: Vec<Level>,
-    /// How many pages the tree covers. The rest were added by the open block.
-    pages_hashed: usize,
+    /// A blank page is empty.
+    pages: Vec<BytesMut>,
+    tree: SharedTree<LEAF>,
+    /// How many pages there were at the end of the last block.
+    pages_closed: usize,
     /// Each cell that the open block has written, with the value before, in the order of writing.
     written: Vec<(u32, [u8; CELL])>,
+    /// Rises with each block or undo that changes a cell.
+    edition: u64,
     old_pages: Box<proving::OldPages<LEAF>>,
 }
 
@@ -70,12 +70,10 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
 
     /// Each of the `pages` is hashed or blank.
     pub fn new(pages: Vec<Page>) -> Self {
-        let levels = vec![Level::new(); Table::DEPTH - PAGE_DEPTH + 1];
-        let mut column =
-            Self { pages, levels, pages_hashed: 0, written: Vec::new(), old_pages: Box::default() };
-        let roots = column.take_in_new_pages();
-        column.raise(roots);
-        column
+        let pages_closed = pages.len();
+        let (pages, subtrees) = pages.into_iter().map(|page| (page.bytes, page.subtree)).unzip();
+        let tree = SharedTree::new(subtrees);
+        Self { pages, tree, pages_closed, written: Vec::new(), edition: 0, old_pages: Box::default() }
     }
 
     /// Hashes a page, which zeros fill up.
@@ -88,18 +86,15 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         (cells as usize).div_ceil(Self::PAGE_CELLS)
     }
 
+    /// That of the newest block that has been hashed.
     pub fn root(&self) -> Digest {
-        Digest(self.levels[self.levels.len() - 1][0].0[0])
+        self.tree.read().root()
     }
 
+    #[inline]
     pub fn get(&self, number: u32) -> &[u8; CELL] {
         let index = number as usize;
-        self.pages[index / Self::PAGE_CELLS]
-            .bytes
-            .as_chunks()
-            .0
-            .get(index % Self::PAGE_CELLS)
-            .unwrap_or(&[0; CELL])
+        self.pages[index / Self::PAGE_CELLS].as_chunks().0.get(index % Self::PAGE_CELLS).unwrap_or(&[0; CELL])
     }
 
     /// The cell may be the first of a new page.
@@ -113,7 +108,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     #[inline(always)]
     pub fn change(&mut self, number: u32) -> &mut [u8; CELL] {
         let (page, place) = (number as usize / Self::PAGE_CELLS, number as usize % Self::PAGE_CELLS);
-        let cell = &mut self.pages[page].bytes.as_chunks_mut().0[place];
+        let cell = &mut self.pages[page].as_chunks_mut().0[place];
         self.written.extend(std::iter::once_with(|| (number, *cell)));
         cell
     }
@@ -122,7 +117,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     /// since an undo drops that page. So [`Self::go_back`] cannot pass it.
     #[inline]
     pub fn append(&mut self, number: u32, cell: [u8; CELL]) {
-        match (number as usize) < self.pages_hashed * Self::PAGE_CELLS {
+        match (number as usize) < self.pages_closed * Self::PAGE_CELLS {
             true => self.set(number, cell),
             false => *self.cell_mut(number as usize) = cell,
         }
@@ -130,7 +125,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
 
     /// Adds the blank pages that so many `cells` need. No cell in such a page can be proved.
     pub fn extend_to(&mut self, cells: u32) {
-        self.pages.resize(self.pages.len().max(Self::pages_for(cells)), Page::default());
+        self.pages.resize(self.pages.len().max(Self::pages_for(cells)), BytesMut::new());
     }
 
     pub fn writes(&self) -> usize {
@@ -158,38 +153,23 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     #[inline]
     fn cell_mut(&mut self, index: usize) -> &mut [u8; CELL] {
         if index == self.pages.len() * Self::PAGE_CELLS {
-            self.pages.push(Page::unhashed(vec![0; Self::PAGE_BYTES]));
+            self.pages.push(BytesMut::new());
         }
         let page = &mut self.pages[index / Self::PAGE_CELLS];
-        if page.is_blank() {
-            *page = Self::page_of(Vec::new());
+        if page.is_empty() {
+            *page = BytesMut::zeroed(Self::PAGE_BYTES);
         }
-        &mut page.bytes.as_chunks_mut().0[index % Self::PAGE_CELLS]
+        &mut page.as_chunks_mut().0[index % Self::PAGE_CELLS]
     }
 
-    /// Undoes the newest block, before which there were so many `cells`.
+    /// Undoes the newest block, which has been hashed, and before which there were so many `cells`.
     pub fn undo(&mut self, undo: &Undo<CELL>, cells: u32) {
         for (number, cell) in &undo.cells {
             *self.cell_mut(*number as usize) = *cell;
         }
-        put_back(&mut self.levels, &undo.nodes);
         self.pages.truncate(Self::pages_for(cells));
-        self.fit_levels();
-        let leaves = self.pages.len() * PAGE_LEAVES;
-        self.rehash_pages(Self::leaves_of(&undo.cells).take_while(|leaf| *leaf < leaves).collect());
-    }
-
-    fn leaves_of(cells: &[(u32, [u8; CELL])]) -> impl Iterator<Item = usize> {
-        cells.iter().map(|(number, _)| *number as usize / Self::LEAF_CELLS)
-    }
-
-    fn fit_levels(&mut self) {
-        self.pages_hashed = self.pages.len();
-        let mut nodes = self.pages.len();
-        for level in &mut self.levels {
-            nodes = nodes.div_ceil(4);
-            level.resize(nodes.max(1), Family::default());
-        }
+        (self.pages_closed, self.edition) = (self.pages.len(), self.edition + 1);
+        self.tree.write().undo(undo.nodes(), self.pages.len(), &self.copy_leaves(&undo.cells));
     }
 
     /// None unless `bytes` are the page at `position` in the table that has this `root`.
@@ -216,17 +196,17 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     }
 
     pub fn page_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Vec<u8> {
-        let mut page = self.pages[position].bytes.to_vec();
+        let mut page = self.pages[position].to_vec();
         page.resize(Self::PAGE_BYTES, 0);
         Self::overwritten_in(position, undos).for_each(|(place, cell)| page.as_chunks_mut().0[place] = *cell);
         page
     }
 
     /// From the page's root upwards.
-    fn page_path_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Vec<Siblings> {
+    fn page_path_before<'a>(levels: &[Level], position: usize, undos: impl Undos<'a, CELL>) -> Vec<Siblings> {
         let siblings = |level: usize| {
             let position = position >> (2 * level);
-            let now = self.levels[level][position / 4];
+            let now = levels[level][position / 4];
             // A node that is zero now has always been.
             let mut known: [bool; 4] = std::array::from_fn(|i| i == position % 4 || now.0[i] == [0; 32]);
             let mut family = now;
@@ -234,7 +214,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
                 if known == [true; 4] {
                     break;
                 }
-                for (key, node) in within(&undo.nodes, node_key(level, position & !3), 4) {
+                for (key, node) in within(undo.nodes(), node_key(level, position & !3), 4) {
                     if !std::mem::replace(&mut known[*key as usize % 4], true) {
                         family.0[*key as usize % 4] = *node;
                     }
@@ -242,7 +222,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
             }
             family.without(position)
         };
-        (0..self.levels.len() - 1).map(siblings).collect()
+        (0..levels.len() - 1).map(siblings).collect()
     }
 }
 
@@ -263,7 +243,7 @@ mod tests {
             assert_eq!(sparse.root(), dense.root());
             undo
         });
-        assert_eq!(Vec::from_iter((0..9).filter(|page| !sparse.pages[*page].is_blank())), [4, 8]);
+        assert_eq!(Vec::from_iter((0..9).filter(|page| !sparse.pages[*page].is_empty())), [4, 8]);
         sparse.undo(&undos[1], cells);
         sparse.undo(&undos[0], 0);
         assert_eq!(sparse.root(), Digest::ZERO);

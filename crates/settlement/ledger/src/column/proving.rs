@@ -8,6 +8,7 @@ use std::sync::Mutex;
 use switchyard_crypto::hash_each;
 use switchyard_types::*;
 
+use super::tree::Tree;
 use super::{Column, Undos};
 use crate::pages::{Family, PAGE_DEPTH, PAGE_LEAVES};
 
@@ -19,8 +20,8 @@ pub(super) struct OldPages<const LEAF: usize>([Mutex<Option<Box<OldPage<LEAF>>>>
 
 /// What was different in a page.
 struct OldPage<const LEAF: usize> {
-    /// The page's position, the table's root then, and the page's root in the state from which it differs.
-    key: (usize, Digest, [u8; 32]),
+    /// The page's position, the table's root then, and the edition of the cells from which it differs.
+    key: (usize, Digest, u64),
     /// For each leaf that differs, its place among the `leaves`.
     places: [Option<u8>; PAGE_LEAVES],
     leaves: Vec<[u8; LEAF]>,
@@ -35,31 +36,31 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     pub fn prove_before<'a>(&self, number: u32, root: Digest, undos: impl Undos<'a, CELL>) -> LeafProof {
         let leaf = number as usize / Self::LEAF_CELLS;
         let (position, leaf) = (leaf / PAGE_LEAVES, leaf % PAGE_LEAVES);
-        let (page, key) =
-            (&self.pages[position], (position, root, self.levels[0][position / 4].0[position % 4]));
+        let (tree, key) = (self.tree.read(), (position, root, self.edition));
+        let (page, subtree) = (&self.pages[position], &tree.subtrees[position]);
         let mut slot =
             self.old_pages.0[position % OLD_PAGES_MAX].lock().expect("nothing panics under this lock");
         slot.take_if(|old| old.key != key);
-        let old = slot.get_or_insert_with(|| self.old_page(key, undos).into());
+        let old = slot.get_or_insert_with(|| self.old_page(&tree, key, undos).into());
         let siblings = |level: usize| {
             let (families, node) = (&old.families[level], leaf >> (2 * level));
             let place = families.binary_search_by_key(&(node / 4), |(position, _)| *position);
-            place.map_or(page.family(level, leaf), |place| &families[place].1).without(node)
+            place.map_or(subtree.family(level, leaf), |place| &families[place].1).without(node)
         };
         let bytes =
-            old.places[leaf].map_or(&page.bytes.as_chunks().0[leaf], |place| &old.leaves[usize::from(place)]);
+            old.places[leaf].map_or(&page.as_chunks().0[leaf], |place| &old.leaves[usize::from(place)]);
         LeafProof::new(
             bytes.to_vec(),
             (0..PAGE_DEPTH).map(siblings).chain(old.path.iter().copied()).collect(),
         )
     }
 
-    fn old_page<'a>(&self, key: (usize, Digest, [u8; 32]), undos: impl Undos<'a, CELL>) -> OldPage<LEAF> {
-        let (position, page) = (key.0, &self.pages[key.0]);
+    fn old_page<'a>(&self, tree: &Tree<LEAF>, key: (usize, Digest, u64), undos: impl Undos<'a, CELL>) -> OldPage<LEAF> {
+        let (position, page, subtree) = (key.0, &self.pages[key.0], &tree.subtrees[key.0]);
         let (mut places, mut leaves) = ([None; PAGE_LEAVES], Vec::<[u8; LEAF]>::new());
         Self::overwritten_in(position, undos.clone()).for_each(|(number, cell)| {
             let place = places[number / Self::LEAF_CELLS].get_or_insert_with(|| {
-                leaves.push(page.bytes.as_chunks().0[number / Self::LEAF_CELLS]);
+                leaves.push(page.as_chunks().0[number / Self::LEAF_CELLS]);
                 (leaves.len() - 1) as u8
             });
             leaves[usize::from(*place)].as_chunks_mut().0[number % Self::LEAF_CELLS] = *cell;
@@ -75,7 +76,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         );
         let families = std::array::from_fn(|level| {
             let family = |nodes: &[(usize, [u8; 32])]| {
-                let mut family = *page.family(level, nodes[0].0 << (2 * level));
+                let mut family = *subtree.family(level, nodes[0].0 << (2 * level));
                 nodes.iter().for_each(|(position, node)| family.0[position % 4] = *node);
                 (nodes[0].0 / 4, family)
             };
@@ -87,6 +88,6 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
             }
             families
         });
-        OldPage { key, places, leaves, families, path: self.page_path_before(position, undos) }
+        OldPage { key, places, leaves, families, path: Self::page_path_before(&tree.levels, position, undos) }
     }
 }

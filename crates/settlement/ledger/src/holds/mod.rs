@@ -12,3 +12,4 @@ mod tries;
 pub use departures::Departures;
 pub use expiry::OverdueMoney;
 pub use table::{HOLD_CELL_BYTES, Holds};
+pub use tries::TryBounds;

@@ -10,6 +10,22 @@ use crate::memo::{ID_MEMO_BYTES, try_key};
 use crate::register::{KEY_BYTES, Key, Stamp};
 use crate::state::State;
 
+const BUCKETS: usize = 4096;
+
+/// No try with a later id than these has been refused. They only spare look-ups, so no undo lowers them and no root covers them.
+pub struct TryBounds(Vec<Timestamp>);
+
+impl TryBounds {
+    /// For a state whose newest block has this `time`.
+    pub fn new(time: Timestamp) -> Self {
+        Self(vec![time + ID_EARLY_MAX; BUCKETS])
+    }
+}
+
+fn bucket_of(record: &Digest) -> usize {
+    usize::from(u16::from_le_bytes([record.0[0], record.0[1]])) % BUCKETS
+}
+
 /// The actor, and its hold or deal.
 fn try_in(content: &Content) -> Option<(AccountId, Digest)> {
     let Action::Lines(lines) = &content.action else { return None };
@@ -35,6 +51,9 @@ impl State {
     /// For a submission that is within its window.
     pub fn check_later_tries(&self, content: &Content, now: Timestamp) -> Result<(), Fate> {
         let Some((actor, record)) = try_in(content) else { return Ok(()) };
+        if content.id.time() >= self.try_bounds.0[bucket_of(&record)] {
+            return Ok(());
+        }
         let own = split(content.id.time());
         let is_later =
             |second| self.latest_try(&try_key(actor, record, second)).is_some_and(|ms| (second, ms) > own);
@@ -55,6 +74,8 @@ impl State {
             let mut memo = [0; ID_MEMO_BYTES];
             borsh::to_writer(&mut memo[..], &(key, ms)).expect("they fit a memo");
             self.ids.push(memo, stamp);
+            let bound = &mut self.try_bounds.0[bucket_of(&record)];
+            *bound = content.id.time().max(*bound);
         }
     }
 }

@@ -12,7 +12,7 @@ use super::reading::keys_near;
 use super::retries::first_try_keys;
 use super::{BookRecord, Shelf, Unreadable};
 use crate::key_changes::key_notes;
-use crate::prepare::{Window, windows};
+use crate::prepare::{Prepared, Preparer};
 use crate::register::Key;
 
 /// The shelf as it is for one ledger until its next commit. It needs no lock on the ledger.
@@ -26,7 +26,7 @@ pub struct Shelved {
 /// Some batches, decoded, and what the shelf has under the keys that they need.
 #[derive(Default)]
 pub struct Fetched {
-    pub(crate) windows: Vec<Window>,
+    pub(crate) prepared: Prepared,
     pub(super) pages: u64,
     pub(super) records: HashMap<Key, BookRecord>,
 }
@@ -36,12 +36,17 @@ impl Shelved {
     /// A name's other records follow its first in the book,
     /// so they are sought only if the shelf has that one.
     pub fn fetch(self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
-        let windows = windows(batches);
+        self.fetch_for(Preparer::default().prepare(batches))
+    }
+
+    /// The same for batches that have been prepared.
+    pub fn fetch_for(self, prepared: Prepared) -> Result<Fetched, Unreadable> {
         if self.pages == 0 {
-            return Ok(Fetched { windows, ..Fetched::default() });
+            return Ok(Fetched { prepared, ..Fetched::default() });
         }
         let (mut keys, mut names, mut stems) = (Vec::new(), Vec::new(), Vec::new());
-        for candidate in windows.iter().flat_map(|window| &window.candidates) {
+        let windows = prepared.windows.iter().filter(|window| window.may_need_names);
+        for candidate in windows.flat_map(|window| &window.candidates) {
             let content = &candidate.submission.content;
             if let Action::Import { step: ImportStep::Piece(piece), .. } = &content.action {
                 keys.extend(piece.names.iter().flat_map(|name| [name.key, rival_key(&name.key, name.job)]));
@@ -76,7 +81,7 @@ impl Shelved {
             stems.retain(|stem| records.contains_key(&note_key(Note::Issue { stem, slot })));
             slot += 1;
         }
-        Ok(Fetched { windows, pages: self.pages, records })
+        Ok(Fetched { prepared, pages: self.pages, records })
     }
 
     pub(super) fn find(&self, mut keys: Vec<Key>) -> Result<Vec<(Key, BookRecord)>, Unreadable> {

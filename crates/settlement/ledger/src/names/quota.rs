@@ -99,9 +99,9 @@ impl Quota {
         Self { counts: Words::new(pages), cells, drawn }
     }
 
-    /// Holds between blocks only.
+    /// It lacks the root.
     pub fn outline(&self) -> QuotaOutline {
-        QuotaOutline { cells: self.cells, root: self.counts.root(), drawn: self.drawn.clone() }
+        QuotaOutline { cells: self.cells, root: Digest::ZERO, drawn: self.drawn.clone() }
     }
 
     fn count(&self, account: AccountId, day: u16) -> Count {
