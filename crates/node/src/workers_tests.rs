@@ -1,6 +1,6 @@
 //! The file `epochs` is never behind a vote.
 
-use switchyard_replica::{Disks, MemoryDisk, Replica, Settings, StoreError};
+use switchyard_replica::{AnyLedger, Application, Disks, MemoryDisk, Replica, Settings, StoreError};
 use switchyard_store::{Disk, File};
 use switchyard_types::limits::OPENED_AT_ONCE_MAX;
 
@@ -60,8 +60,8 @@ fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> Letter +
     let storage = Storage { executor, writer, reader, chores, memory };
     let workers = Workers::start(&genesis, 1, storage, mailbox.clone(), monitor.into()).unwrap();
     workers.remember(recovered.epochs);
+    let mut letters = Vec::new();
     let answer = move || {
-        let mut letters = Vec::new();
         while letters.is_empty() {
             poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
             mailbox.collect(&mut letters);
@@ -120,6 +120,51 @@ fn no_seal_leaves_before_the_accounts_of_its_block_are_noted_beside_the_mark() {
         Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).unwrap().accounts()
             > OPENED_AT_ONCE_MAX
     );
+}
+
+#[test]
+fn small_and_large_proposals_and_their_commits_pass_the_stages_in_order() {
+    let (genesis, (workers, mut answer)) = (genesis(), start_in_a_new_epoch(&MemoryDisk::new()));
+    let epoch = EpochChain::new(&genesis).current().clone();
+    let (key, mut parent) = (KEYS.key(TestKey::Account(AccountId(0))), epoch.origin());
+    let mut ledger = AnyLedger::new(&genesis, genesis.account(AccountId(0)).into_iter(), &[]);
+    let mut expected = Vec::new();
+    for number in 0..60 {
+        let transfer = Transfer { from: AccountId(0), to: AccountId(0), amount: 1, reference: String::new() };
+        let action = Action::Transfers(vec![transfer; if number % 5 < 2 { 1500 } else { 1 }]);
+        let content = Content {
+            id: SubmissionId::new(genesis.time, &[number; 10]),
+            terms: epoch.config.terms(),
+            name: None,
+            action,
+        };
+        let batches = vec![Batch::of(&[Submission::sign(&genesis.id(), &key, content)]).unwrap()];
+        let proposal = Proposal::new(ProposalContent {
+            parent: parent.id,
+            sequence: parent.sequence.next(),
+            round: Round(0),
+            proposer: ValidatorId(0),
+            time: genesis.time,
+            memo: Vec::new(),
+            batches: vec![BatchRef { id: batches[0].id(), source: ValidatorId(0) }],
+        });
+        parent = proposal.anchor();
+        let execution = Arc::new(ledger.fetch_and_execute(&proposal, &batches).unwrap());
+        expected.push(Step { proposal, batches, execution });
+    }
+    for step in &expected {
+        workers.run(LedgerJob::Execute { proposal: step.proposal.clone(), batches: step.batches.clone() });
+        let slot = Slot { kind: SEAL, round: Round(0), sequence: step.proposal.sequence };
+        let statement = Statement { slot, subject: step.proposal.id(), claim: Claim::None };
+        let certificate = Certificate { statement, signatures: Vec::new() };
+        workers.run(LedgerJob::Commit(
+            Commit { epoch: epoch.config.number, steps: vec![step.clone()], certificate }.into(),
+        ));
+    }
+    for step in expected {
+        assert_eq!(step.execution.fates, [Fate::Included]);
+        assert!(matches!(answer(), Letter::Input(Input::Executed(its)) if its == step.execution));
+    }
 }
 
 #[test]

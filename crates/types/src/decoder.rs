@@ -77,7 +77,10 @@ impl SubmissionDecoder {
         let mut lines = self.lines.pop().unwrap_or_default();
         lines.reserve_exact(room);
         for _ in 0..count {
-            lines.push(Line { transfer: self.read_transfer(rest)?, detail: LineDetail::deserialize_reader(rest)? });
+            lines.push(Line {
+                transfer: self.read_transfer(rest)?,
+                detail: LineDetail::deserialize_reader(rest)?,
+            });
         }
         Ok(Action::Lines(lines))
     }

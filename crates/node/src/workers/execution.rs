@@ -88,7 +88,8 @@ impl Pipeline {
 
         let (next, backlog) = (to_executor.clone(), unprepared.clone());
         let preparer = worker.spawn("preparer", move |worker, jobs| {
-            let (mut preparer, mut allocations) = (Preparer::lasting(), worker.monitor.allocations("preparer"));
+            let (mut preparer, mut allocations) =
+                (Preparer::lasting(), worker.monitor.allocations("preparer"));
             for (asked, job) in jobs {
                 let has_place = matches!(job, LedgerJob::Execute { .. }) && take_place.send(()).is_ok();
                 next.send(((asked, PreparedJob::new(job, &mut preparer)), has_place)).ok();

@@ -146,14 +146,21 @@ impl Accounts {
         self.holders.set(id.0, HolderCell { link, has_reserve, ..holder }.bytes());
     }
 
-    /// Pulls the accounts into the cache, and the keys of the `actors`. These loads overlap, unlike those of the real work.
-    pub fn warm(&self, actors: &[AccountId], others: &[AccountId]) {
-        for id in actors.iter().chain(others).filter(|id| id.0 < self.count) {
+    /// Starts to pull the account's own cells into the cache.
+    #[inline]
+    pub fn warm_cells(&self, id: AccountId) {
+        if id.0 < self.count {
             prefetch(self.holders.get(id.0));
             prefetch(self.balances.get(id.0));
         }
-        let holders = actors.iter().filter_map(|actor| self.holder(*actor));
-        holders.for_each(|holder| prefetch(self.keys.slots.column.get(self.reserve(holder).key)));
+    }
+
+    /// The same for its key, a while later.
+    #[inline]
+    pub fn warm_key(&self, id: AccountId) {
+        if let Some(holder) = self.holder(id) {
+            prefetch(self.keys.slots.column.get(self.reserve(holder).key));
+        }
     }
 
     /// No money moves in any other way.

@@ -10,6 +10,7 @@ use crate::entries::Entries;
 use crate::hashing::{Decided, Draft, Hasher, Pending};
 use crate::holds::OverdueMoney;
 use crate::lines::Verdict;
+use crate::lookahead::Lookahead;
 use crate::prepare::{Candidate, Place, Prepared};
 use crate::register::Stamp;
 use crate::state::{State, Version};
@@ -93,11 +94,9 @@ impl<'a> Cutter<'a> {
             self.overdue_money = self.state.overdue_money(since, self.block.stamp.time);
         }
         for (number, window) in (0..).zip(&self.prepared.windows) {
-            self.state.holds.warm_first(&window.records);
-            self.state.accounts.warm(&window.actors, &window.others);
-            self.state.ids.warm(window.id_keys.iter());
-            let mut records = &window.records[..];
+            let (mut records, mut lookahead) = (&window.records[..], Lookahead::begin(window, self.state));
             for (place, candidate) in (0..).zip(window.warm_candidates()) {
+                lookahead.advance(window, self.state, place as usize, candidate.line_count());
                 self.note_start(candidate.batch);
                 let Some(fate) = self.decide((number, place), candidate, records) else {
                     return candidate.batch;
@@ -175,7 +174,13 @@ impl<'a> Cutter<'a> {
         Some(())
     }
 
-    fn include(&mut self, place: Place, candidate: &Candidate, records: &[Option<Digest>], admission: Admission) {
+    fn include(
+        &mut self,
+        place: Place,
+        candidate: &Candidate,
+        records: &[Option<Digest>],
+        admission: Admission,
+    ) {
         let start = self.execution.outcomes.len();
         match &candidate.submission.content.action {
             Action::Transfers(_) | Action::Lines(_) => {
@@ -315,7 +320,8 @@ impl<'a> Cutter<'a> {
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)
             || last_of_proposal && self.proposal.round.is_decided();
         if ends_epoch {
-            let (ended, parent) = (self.state.governance.epoch.clone(), self.versions.complete().header.hash());
+            let (ended, parent) =
+                (self.state.governance.epoch.clone(), self.versions.complete().header.hash());
             if let Some(change) =
                 self.state.governance_mut().begin_epoch(&ended, stamp, &parent, self.proposal)
             {
@@ -328,7 +334,8 @@ impl<'a> Cutter<'a> {
         }
         let known = self.known.get(self.ended.len()).map(|its| (its.entries_root, its.state_root));
         let (undo, changes) = self.state.end_block(known.is_none());
-        let (entries, outline) = (std::mem::take(&mut self.block.entries), self.state.outline_without_roots());
+        let (entries, outline) =
+            (std::mem::take(&mut self.block.entries), self.state.outline_without_roots());
         let governance = &outline.governance;
         let mut header = Header {
             height: stamp.height,

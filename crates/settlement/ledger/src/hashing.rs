@@ -71,7 +71,8 @@ impl Hasher {
             }
             let mut parent = lock(&self.parent);
             if block.version.get().is_none() {
-                let (draft, pending) = lock(&self.waiting).pop_front().expect("a block waits until it is hashed");
+                let (draft, pending) =
+                    lock(&self.waiting).pop_front().expect("a block waits until it is hashed");
                 let (version, tree) = draft.hash(&mut parent);
                 *lock(&pending.tree) = tree;
                 pending.version.get_or_init(|| version);

@@ -32,7 +32,9 @@ impl Ledger {
     /// The [`Self::junk_fate`] of each.
     pub fn junk_fates(&self, submissions: &[Submission]) -> Vec<Option<Fate>> {
         let first_lines = submissions.iter().filter_map(|submission| submission.content.lines().next());
-        self.state.accounts.warm(&Vec::from_iter(first_lines.map(LineRef::actor)), &[]);
+        let (actors, accounts) = (first_lines.map(LineRef::actor), &self.state.accounts);
+        actors.clone().for_each(|actor| accounts.warm_cells(actor));
+        actors.for_each(|actor| accounts.warm_key(actor));
         submissions.iter().map(|submission| self.junk_fate(submission)).collect()
     }
 }

@@ -27,6 +27,7 @@ mod key_changes;
 mod keys;
 mod ledger;
 mod lines;
+mod lookahead;
 mod members;
 mod memo;
 mod names;

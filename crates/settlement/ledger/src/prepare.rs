@@ -11,7 +11,7 @@ use crate::junk::may_change_keys;
 use crate::memo::{ID_MEMO_BYTES, id_keys};
 use crate::register::{KEY_BYTES, Key};
 
-/// About how many transfers are pulled into the cache before the first of them is applied.
+/// About how many transfers are hashed together, in few enough bytes to stay in the cache.
 const WINDOW_TRANSFERS: usize = 128;
 /// That is about 5 MB, or the proposals of 80 ms at 100,000 submissions a second.
 const SPARE_WINDOWS_MAX: usize = 64;
@@ -35,6 +35,14 @@ impl Candidate {
         memo
     }
 
+    /// An order has none.
+    pub fn line_count(&self) -> usize {
+        match &self.submission.content.action {
+            action @ (Action::Transfers(_) | Action::Lines(_)) => action.weight(),
+            _ => 0,
+        }
+    }
+
     /// How many of its lines can concern a hold or a deal.
     pub fn operation_count(&self) -> usize {
         if let Action::Lines(lines) = &self.submission.content.action { lines.len() } else { 0 }
@@ -48,9 +56,8 @@ pub struct Window {
     pub id_keys: Vec<Key>,
     /// The [`Content::record_ids`] of those that have [operations](Candidate::operation_count), end to end.
     pub records: Vec<Option<Digest>>,
-    /// The accounts that sign for the lines, and those at their other ends.
-    pub actors: Vec<AccountId>,
-    pub others: Vec<AccountId>,
+    /// For each line, the account that signs for it and the one at its other end.
+    pub parties: Vec<[AccountId; 2]>,
     pub may_change_keys: bool,
     /// Some have a name, or are orders.
     pub may_need_names: bool,
@@ -84,7 +91,8 @@ impl Prepared {
 
     /// It comes with its encoding.
     pub(crate) fn submission(&self, (window, place): Place) -> (&Submission, &[u8]) {
-        let Candidate { submission, batch, bytes, .. } = &self.windows[window as usize].candidates[place as usize];
+        let Candidate { submission, batch, bytes, .. } =
+            &self.windows[window as usize].candidates[place as usize];
         (submission, &self.batches[*batch as usize].bytes()[bytes.clone()])
     }
 }
@@ -139,13 +147,13 @@ impl Preparer {
 
     fn window(&mut self, placed: &[Placed]) -> Window {
         let spare = self.spare_windows.as_ref().and_then(|(_, spare)| spare.try_recv().ok());
-        let Window { mut candidates, mut actors, mut others, .. } = spare.unwrap_or_default();
+        let Window { mut candidates, mut parties, .. } = spare.unwrap_or_default();
         candidates.iter_mut().for_each(|old| self.decoder.reuse(&mut old.submission));
         candidates.clear();
         candidates.reserve_exact(placed.len());
-        [&mut actors, &mut others].into_iter().for_each(Vec::clear);
+        parties.clear();
         let id_keys = id_keys(placed.iter().map(|(glance, ..)| (glance.scope, glance.id)));
-        let mut window = Window { candidates, id_keys, actors, others, ..Window::default() };
+        let mut window = Window { candidates, id_keys, parties, ..Window::default() };
         let (contents, mut ends) = (&mut self.contents, Vec::with_capacity(placed.len() + 1));
         contents.clear();
         ends.push(0);
@@ -156,10 +164,7 @@ impl Preparer {
             ends.push(contents.len());
             content.lines().for_each(|line| {
                 let (actor, &Transfer { from, to, .. }) = (line.actor(), line.transfer);
-                if window.actors.last() != Some(&actor) {
-                    window.actors.push(actor);
-                }
-                window.others.push(if actor == from { to } else { from });
+                window.parties.push([actor, if actor == from { to } else { from }]);
             });
             window.may_change_keys |= may_change_keys(&content.action);
             window.may_need_names |= glance.is_named || glance.is_order;

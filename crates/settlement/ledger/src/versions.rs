@@ -25,7 +25,12 @@ fn bytes_of(version: &Version) -> usize {
 
 impl Versions {
     pub fn new(first: Version) -> Self {
-        Self { hasher: Hasher::after(&first), bytes: bytes_of(&first), all: [first].into(), pending: VecDeque::new() }
+        Self {
+            hasher: Hasher::after(&first),
+            bytes: bytes_of(&first),
+            all: [first].into(),
+            pending: VecDeque::new(),
+        }
     }
 
     pub fn bytes(&self) -> usize {

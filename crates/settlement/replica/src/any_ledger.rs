@@ -134,7 +134,9 @@ impl AnyLedger {
     ) -> Result<Decided, Unreadable> {
         match (&mut self.0, fetched) {
             (Stage::Old(old), _) if proposal.rules() == Rules::Version3 => Ok(old.upgrade(proposal).into()),
-            (Stage::Old(old), Fetched::Old(names)) => old.ledger.execute(proposal, batches, names).map(Decided::from),
+            (Stage::Old(old), Fetched::Old(names)) => {
+                old.ledger.execute(proposal, batches, names).map(Decided::from)
+            }
             (Stage::Live(ledger), Fetched::Live(names)) => ledger.decide(proposal, batches, names),
             _ => panic!("a commit has come between the fetch and the execution"),
         }

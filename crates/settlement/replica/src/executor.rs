@@ -49,7 +49,14 @@ pub struct Executor {
 
 impl Executor {
     pub(crate) fn new(ledger: Arc<RwLock<AnyLedger>>, archive: Arc<Archive>, trigger: Trigger) -> Self {
-        Self { ledger, archive, trigger, preparer: Preparer::lasting(), is_stopped: false, skimmed_transfers: 0 }
+        Self {
+            ledger,
+            archive,
+            trigger,
+            preparer: Preparer::lasting(),
+            is_stopped: false,
+            skimmed_transfers: 0,
+        }
     }
 
     /// From now on it executes nothing.

@@ -39,7 +39,6 @@ pub use custody::Custody;
 pub use deputy::Deputy;
 pub use download::{ASKS_PER_SOURCE_MAX, DownloadInput};
 pub use executor::{Executor, PreparedJob};
-pub use switchyard_ledger::{Decided, Preparer};
 pub use founding::FoundingFile;
 pub use import::OldNameList;
 pub use memory::Memory;
@@ -53,6 +52,7 @@ pub use serve::Served;
 pub use settings::Settings;
 pub use snapshot::SnapshotPace;
 pub use switchyard_application::{Application, Unreadable};
+pub use switchyard_ledger::{Decided, Preparer};
 pub use switchyard_store::{
     Base, Disks, History, MARK_FILE, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, has_room,
     is_medium_error, set_up,

@@ -162,6 +162,9 @@ fn fuzz_submission(network: &Network, content: Content) {
             assert_eq!((glance.weight, glance.is_named), (content.weight(), content.name.is_some()));
             assert_eq!(accounts, Vec::from_iter(content.lines().flat_map(LineRef::accounts)));
             assert_eq!(glance.is_order, accounts.is_empty());
+            let mut decoder = SubmissionDecoder::default();
+            decoder.reuse(&mut submission.clone());
+            assert_eq!([(); 2].map(|()| decoder.decode(&glance)), [(); 2].map(|()| submission.clone()));
             assert!(Glance::at(&encoding[..encoding.len() - 1]).is_none());
             for line in content.lines() {
                 assert!(

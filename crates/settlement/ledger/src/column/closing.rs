@@ -79,7 +79,8 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
 
     /// The leaves of those `cells` that lie in closed pages.
     pub(super) fn copy_leaves(&self, cells: &[(u32, [u8; CELL])]) -> Copies<LEAF> {
-        let mut positions = Vec::from_iter(cells.iter().map(|(number, _)| *number as usize / Self::LEAF_CELLS));
+        let mut positions =
+            Vec::from_iter(cells.iter().map(|(number, _)| *number as usize / Self::LEAF_CELLS));
         positions.truncate(positions.partition_point(|leaf| leaf / PAGE_LEAVES < self.pages_closed));
         positions.dedup();
         let leaf = |leaf: &usize| &self.pages[leaf / PAGE_LEAVES].as_chunks::<LEAF>().0[leaf % PAGE_LEAVES];

@@ -55,7 +55,12 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         )
     }
 
-    fn old_page<'a>(&self, tree: &Tree<LEAF>, key: (usize, Digest, u64), undos: impl Undos<'a, CELL>) -> OldPage<LEAF> {
+    fn old_page<'a>(
+        &self,
+        tree: &Tree<LEAF>,
+        key: (usize, Digest, u64),
+        undos: impl Undos<'a, CELL>,
+    ) -> OldPage<LEAF> {
         let (position, page, subtree) = (key.0, &self.pages[key.0], &tree.subtrees[key.0]);
         let (mut places, mut leaves) = ([None; PAGE_LEAVES], Vec::<[u8; LEAF]>::new());
         Self::overwritten_in(position, undos.clone()).for_each(|(number, cell)| {

@@ -49,7 +49,8 @@ pub struct SharedTree<const LEAF: usize>(Arc<RwLock<Tree<LEAF>>>);
 
 impl<const LEAF: usize> SharedTree<LEAF> {
     pub fn new(subtrees: Vec<Subtree>) -> Self {
-        let mut tree = Tree { subtrees: Vec::new(), levels: vec![Level::new(); Table::DEPTH - PAGE_DEPTH + 1] };
+        let mut tree =
+            Tree { subtrees: Vec::new(), levels: vec![Level::new(); Table::DEPTH - PAGE_DEPTH + 1] };
         tree.update(&Copies::default(), subtrees);
         Self(Arc::new(RwLock::new(tree)))
     }
@@ -70,7 +71,8 @@ impl<const LEAF: usize> Tree<LEAF> {
 
     /// Takes in the `changed` leaves of its pages, and then the `added` pages.
     pub fn update(&mut self, changed: &Copies<LEAF>, added: Vec<Subtree>) -> OldNodes {
-        let (mut roots, blank) = (self.rehash_pages(changed), LazyCell::new(|| Subtree::of_zeros::<LEAF>().root()));
+        let (mut roots, blank) =
+            (self.rehash_pages(changed), LazyCell::new(|| Subtree::of_zeros::<LEAF>().root()));
         let root_of = |subtree: &Subtree| if subtree.is_blank() { blank.0 } else { subtree.root().0 };
         roots.extend((self.subtrees.len()..).zip(added.iter().map(root_of)));
         self.subtrees.extend(added);
@@ -100,7 +102,8 @@ impl<const LEAF: usize> Tree<LEAF> {
         while let Some(last) = dirty[..share.min(dirty.len())].last() {
             let end = last / PAGE_LEAVES + 1;
             let own = ..dirty.partition_point(|leaf| leaf / PAGE_LEAVES < end);
-            let part = subtrees.split_off_mut(..end - first).zip(dirty.split_off(own).zip(leaves.split_off(own)));
+            let part =
+                subtrees.split_off_mut(..end - first).zip(dirty.split_off(own).zip(leaves.split_off(own)));
             parts.push((part.expect("every leaf lies in a page"), std::mem::replace(&mut first, end)));
         }
         parallel::map(parts, |((subtrees, (dirty, leaves)), first)| {

@@ -20,6 +20,8 @@ use crate::slots::{Fill, Mark, Slots};
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
 /// So many records are pulled into the cache at once. With more, the processor forgets where their pages lie before it uses them.
 const TOGETHER: usize = 24;
+/// The lines between one load and the next that needs its result.
+const STEP: usize = 4;
 /// Where a free cell has a bit for each spare in its group. An id of zeros comes before.
 const SPARES: Range<usize> = 32..40;
 
@@ -124,19 +126,27 @@ impl Holds {
         None
     }
 
-    /// For each line in its turn, with the `ids` from its own to the last of its window. Now and then it pulls into the
-    /// cache what the next few need.
+    /// For each line in its turn, with the `ids` from its own to the last of its window. It starts to pull into the cache
+    /// the place in the index for a later line, the record for a nearer one, and the labels for a still nearer one.
     #[inline]
     pub fn warm(&self, ids: &[Option<Digest>]) {
-        if ids.len().is_multiple_of(TOGETHER) {
-            self.warm_first(ids);
+        let id = |ahead: usize| Some(&ids.get(ahead)?.as_ref()?.0);
+        let cell = |ahead: usize| self.derived.index.candidates(id(ahead)?).next();
+        self.derived.index.warm(id(3 * STEP).into_iter());
+        self.warm_cells(cell(2 * STEP).into_iter());
+        if let Some(LabelTail::Cell(labels)) =
+            cell(STEP).map(|cell| LabelTail::read(self.slots.column.get(cell)))
+            && labels < self.slots.fill.cells
+        {
+            prefetch(self.slots.column.get(labels));
         }
     }
 
+    /// For the start of a window.
     pub fn warm_first(&self, ids: &[Option<Digest>]) {
-        let ids = ids.iter().take(TOGETHER).flatten().map(|id| &id.0);
-        self.derived.index.warm(ids.clone());
-        self.warm_cells(ids.filter_map(|id| self.derived.index.candidates(id).next()));
+        let ids = |steps: usize| ids.iter().take(steps * STEP).flatten().map(|id| &id.0);
+        self.derived.index.warm(ids(3));
+        self.warm_cells(ids(2).filter_map(|id| self.derived.index.candidates(id).next()));
     }
 
     fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {

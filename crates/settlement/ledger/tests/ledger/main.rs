@@ -15,6 +15,7 @@ mod hold_room;
 mod holds;
 mod key_changes;
 mod keys;
+mod lagging;
 mod members;
 mod membership;
 mod model;

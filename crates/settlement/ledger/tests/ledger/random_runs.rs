@@ -9,6 +9,7 @@ use switchyard_ledger::*;
 use switchyard_types::*;
 
 use crate::chain::*;
+use crate::lagging::Lagging;
 use crate::model::{Bank, Expected, Model};
 use crate::workload::Workload;
 
@@ -33,6 +34,7 @@ struct Run {
     models: Vec<Model>,
     /// Sees only committed proposals, so it never goes back and never restarts.
     witness: Ledger,
+    lagging: Lagging,
     /// The newest certified headers, each with the money after it.
     past: VecDeque<(Header, Bank)>,
     /// Read only some steps after it is taken.
@@ -53,6 +55,7 @@ impl Run {
         Self {
             models: vec![Model::new(&chain.genesis, capacity)],
             witness: Chain::of(chain.genesis.clone()).ledger.with_capacity(capacity),
+            lagging: Lagging::new(Chain::of(chain.genesis.clone()).ledger.with_capacity(capacity)),
             past: [(chain.genesis.header(), Bank::new(&chain.genesis, capacity))].into(),
             chain,
             workload: Workload::new(seed),
@@ -92,6 +95,7 @@ impl Run {
         let next = model.bank.suspended.iter().next();
         batches.extend(next.map(|member| vec![self.chain.order(member.0, MemberOrder::RESUME)]));
         let step = self.chain.execute(&batches.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        self.lagging.decide(&step);
         let Execution { fates, outcomes, trees, .. } = &*step.execution;
         assert_eq!(Expected::of(&step.execution), model.execute(&step.proposal, &step.batches));
         for (block, tree) in step.blocks().iter().zip(trees) {
@@ -106,6 +110,7 @@ impl Run {
     fn accept_loss(&mut self) {
         let step =
             self.chain.execute_loss(self.chain.ledger.accounts() + self.workload.random.random_range(0..3));
+        self.lagging.decide(&step);
         self.models.truncate(1);
         let mut model = self.models[0].clone();
         assert_eq!(Expected::of(&step.execution), model.execute(&step.proposal, &[]));
@@ -122,6 +127,7 @@ impl Run {
             self.follow_blocks(step, model);
         }
         self.witness.commit(&commit);
+        self.lagging.ledger.commit(&commit);
         self.models.drain(..steps);
         self.models.truncate(self.chain.uncommitted.len() + 1);
         self.models[0].ended = false;
@@ -199,6 +205,7 @@ impl Run {
                 continue;
             }
             assert_eq!(reading.proof.check(id, header), Ok(expected));
+            assert_eq!(self.lagging.ledger.read(id, Some(header.height)), Ok(reading));
             let ids = [id.0, id.0 / 2, id.0.saturating_add(40), 0, id.0].map(AccountId);
             let joint =
                 AccountsProof::join(ids.map(|id| (id, ledger.read(id, Some(header.height)).unwrap().proof)));
@@ -207,6 +214,7 @@ impl Run {
             assert_eq!(ledger.currencies(header.height).unwrap().check(header), Ok(&bank.currencies[..]));
             for records in [&bank.records, &newest.bank.records, &newest.bank.forgotten] {
                 let Some(id) = records.keys().choose(&mut self.workload.random) else { continue };
+                assert_eq!(self.lagging.ledger.hold(id, header.height), ledger.hold(id, header.height));
                 let found = ledger
                     .hold(id, header.height)
                     .unwrap()
@@ -251,6 +259,7 @@ impl Run {
             );
         }
         let Some(snapshot) = self.chain.ledger.snapshot() else { return };
+        assert!(pieces_of(&self.lagging.ledger).eq(pieces_of(&self.witness)));
         if self.workload.one_in(2) {
             self.snapshot = Some((snapshot, pieces_of(&self.witness).collect()));
         } else {
