@@ -1,0 +1,81 @@
+//! The submissions that prefer one validator, and have yet to be sent.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use switchyard_types::ValidatorId;
+
+use crate::Id;
+
+const SWEEP_ENTRIES_MIN: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RouteKey {
+    pub home: ValidatorId,
+    /// It never leaves its home.
+    pub is_bound: bool,
+}
+
+pub(crate) struct Route {
+    /// It may still name submissions that have ended.
+    queue: BinaryHeap<Reverse<Id>>,
+    sweep_at_entries: usize,
+    /// Its home, or the stand-in.
+    pub target: ValidatorId,
+    /// When that took over.
+    pub since: Duration,
+    /// How many stand-ins it has had since it left its home.
+    pub stand_ins: u32,
+    /// How many reviews in a row its stand-in has lost.
+    pub reviews_lost: u32,
+    /// How many submissions have begun on it, and how many of those have ended.
+    pub begun: u64,
+    pub ended: u64,
+}
+
+impl Route {
+    pub fn new(home: ValidatorId, now: Duration) -> Self {
+        let queue = BinaryHeap::new();
+        Self {
+            queue,
+            sweep_at_entries: 0,
+            target: home,
+            since: now,
+            stand_ins: 0,
+            reviews_lost: 0,
+            begun: 0,
+            ended: 0,
+        }
+    }
+
+    pub fn push(&mut self, id: Id) {
+        self.queue.push(Reverse(id));
+    }
+
+    pub fn oldest(&self) -> Option<Id> {
+        self.queue.peek().map(|Reverse(id)| *id)
+    }
+
+    pub fn pop(&mut self) {
+        self.queue.pop();
+    }
+
+    pub fn turn_to(&mut self, target: ValidatorId, is_home: bool, now: Duration) {
+        if self.target != target {
+            (self.target, self.since, self.reviews_lost) = (target, now, 0);
+            self.stand_ins = if is_home { 0 } else { self.stand_ins + 1 };
+        }
+    }
+
+    /// Afterwards the oldest is open.
+    pub fn sweep(&mut self, is_open: impl Fn(Id) -> bool) {
+        if self.queue.len() >= self.sweep_at_entries {
+            self.queue.retain(|Reverse(id)| is_open(*id));
+            self.sweep_at_entries = SWEEP_ENTRIES_MIN.max(2 * self.queue.len());
+        }
+        while self.oldest().is_some_and(|id| !is_open(id)) {
+            self.pop();
+        }
+    }
+}
