@@ -126,6 +126,31 @@ def print_table(role: str, parts: list[Record]) -> None:
         print(f"  profile of {role} {part['number']}", *part["profile"], sep="\n    ")
 
 
+def print_waste(parts: list[Record]) -> None:
+    """Gives the mean of the validators that were neither harmed nor lying."""
+    rates = [
+        part["rates"]
+        for part in parts
+        if part["role"] == "validator" and "rates" in part and not part.get("lies")
+    ]
+
+    def total(name: str) -> float:
+        return float(sum(its.get(name, 0.0) for its in rates))
+
+    def by_label(family: str, scale: float) -> str:
+        names = sorted({name for its in rates for name in its if name.startswith(family + "{") and its[name]})
+        return " ".join(name.split('"')[1] + "=" + short(total(name) * scale) for name in names)
+
+    if lines := total("transfers_total"):
+        received, wasted = total("received_bytes_total") / lines, by_label("wasted_bytes_total", 1 / lines)
+        print(
+            f"  bytes received for each committed line: {short(received)}; wasted: {wasted or 'not counted'}"
+        )
+        minutes = 60 / len(rates)
+        changes = short(total("view_changes_total") * minutes)
+        print(f"  view changes a minute: {changes} {by_label('view_change_reasons_total', minutes)}")
+
+
 def short(number: float) -> str:
     return "endless" if number >= 1e9 else f"{number:.0f}" if number >= 100 else f"{number:.3g}"
 
@@ -166,6 +191,7 @@ def main() -> None:
             print(f"  validator {part['number']} suffered the {part['fault']}{fate}")
         for part in (part for part in parts if "command" in part):
             print(f"  the command ended with {part['command']}")
+        print_waste(parts)
         for trouble in found:
             print(f"  TROUBLE {trouble}")
         for role in ("validator", "client") if options.tables else ():

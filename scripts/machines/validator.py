@@ -88,6 +88,7 @@ class Validator:
         result["rates"] = usage.rates(before, self.counters(), time.time() - began)
         result["peak_mb"] = usage.memory_mb(pid, "VmHWM")
         result["disk_free_mb"] = shutil.disk_usage(self.folder).free // 10**6
+        result["lies"] = case.lies(self.number)
         result["leads"] = self.is_among("leader")
 
     def suffer(self, result: dict[str, Any]) -> None:

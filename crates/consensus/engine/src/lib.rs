@@ -19,6 +19,7 @@ mod status;
 mod sync;
 mod tuning;
 mod voting;
+mod waste;
 pub mod wire;
 
 pub use clock_wait::{ClockNeeds, ClockWait};
@@ -29,6 +30,7 @@ pub use status::*;
 pub use switchyard_protocol::Recipient;
 pub use sync::REPLAY_BLOCKS_MAX;
 pub use tuning::PACE_FLOOR;
+pub use waste::ByCause;
 
 /// Has a fixed seed, so that a simulated run repeats. Every one is bounded in size.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

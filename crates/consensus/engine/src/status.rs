@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use switchyard_types::*;
 
+use crate::ByCause;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", tag = "phase")]
 pub enum Phase {
@@ -54,6 +56,9 @@ pub struct Counters {
     pub leader_changes: u64,
     /// Views, terms or rounds that were entered because an earlier one was given up.
     pub view_changes: u64,
+    /// The same by this validator's reason.
+    #[serde(default)]
+    pub view_change_reasons: ByCause,
     /// Those of them that the backstop brought about.
     pub backstop_turns: u64,
     pub batches_fetched: u64,
@@ -65,6 +70,9 @@ pub struct Counters {
     pub narrow_quorums: u64,
     /// Frames dropped for want of room in their sender's share, or for being too far ahead.
     pub frames_dropped: u64,
+    /// Bytes from peers that committed nothing.
+    #[serde(default)]
+    pub wasted_bytes: ByCause,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -142,6 +142,26 @@ pub enum Reason {
     Followed,
 }
 
+impl Reason {
+    /// Its label in the metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Absent => "absent",
+            Self::Convicted => "convicted",
+            Self::Late => "late",
+            Self::Stalled => "stalled",
+            Self::Outran => "outran",
+            Self::Split => "split",
+            Self::PanelStalled => "panel_stalled",
+            Self::HastyPanel => "hasty_panel",
+            Self::HastyHeir => "hasty_heir",
+            Self::Misplaced => "misplaced",
+            Self::Overdue => "overdue",
+            Self::Followed => "followed",
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Event {
     /// A peer's note. A validator gets its own only if it names itself as the one recipient.

@@ -10,7 +10,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
-use switchyard_engine::{EngineStatus, PeerStatus, Phase, Versions};
+use switchyard_engine::{ByCause, Counters, EngineStatus, PeerStatus, Phase, Versions};
 use switchyard_gateway::ApiFigures;
 use switchyard_types::{Committee, Switch};
 
@@ -207,6 +207,9 @@ impl Page<'_> {
             "Views, terms or rounds that were given up",
             engine.counters.view_changes,
         );
+        let Counters { view_change_reasons, wasted_bytes, .. } = &engine.counters;
+        self.counters("view_change_reasons", "The same by reason", "reason", view_change_reasons);
+        self.counters("wasted_bytes", "Bytes from peers that committed nothing", "cause", wasted_bytes);
         self.counter("backstop_turns", "Leaders that the backstop appointed", engine.counters.backstop_turns);
         self.counter("proposals", "Proposals that this validator made", engine.counters.proposals_made);
         self.counter(
@@ -298,6 +301,14 @@ impl Page<'_> {
         let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
         for (key, value) in values {
             family.get_or_create(&[(label, key)]).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn counters(&mut self, name: &str, help: &str, label: &'static str, counts: &ByCause) {
+        let family = Family::<[(&str, String); 1], Counter>::default();
+        for (key, count) in counts.iter() {
+            family.get_or_create(&[(label, key.to_owned())]).inc_by(count);
         }
         self.0.register(name, help, family);
     }

@@ -85,6 +85,9 @@ struct Args {
     /// Clients send what is refused or lost to a stand-in.
     #[arg(long)]
     fail_over: bool,
+    /// Ends each row with the wasted bytes for each transfer by cause, and the view changes by reason.
+    #[arg(long)]
+    causes: bool,
     /// The seconds that one row covers.
     #[arg(long, default_value = "10")]
     every: std::num::NonZeroU64,
@@ -209,7 +212,7 @@ fn run(args: &Args, Run(steps): &Run) -> String {
             let wait = |percent| tally.wait(percent).map_or("-".into(), |wait| wait.as_millis().to_string());
             writeln!(
                 rows,
-                "{:>7.1} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
+                "{:>7.1} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}{}",
                 elapsed.as_secs_f64(),
                 figures.committed_per_second(),
                 (tally.refused as f64 / span.as_secs_f64()) as u64,
@@ -221,6 +224,7 @@ fn run(args: &Args, Run(steps): &Run) -> String {
                 figures.view_changes,
                 figures.usage.frames_dropped,
                 figures.usage.processor_time.div_duration_f64(figures.span) / args.validators as f64,
+                if args.causes { format!("  {}", figures.causes()) } else { String::new() },
             )
             .expect("a string takes anything");
         }

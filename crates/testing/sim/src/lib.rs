@@ -9,6 +9,7 @@ mod hardware;
 pub mod liars;
 mod map;
 mod network;
+mod night;
 pub mod suite;
 mod trace;
 
@@ -18,5 +19,6 @@ pub use hardware::{Costs, Hardware};
 pub use map::Map;
 use network::Network;
 pub use network::{Effect, Rule, RuleId, Topic, Weather};
+pub use night::Night;
 pub use switchyard_lies::{Dice, Habit, Kind};
 pub use trace::{Detail, Trace};

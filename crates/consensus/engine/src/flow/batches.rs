@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::mempool::pool::Arrival;
 use crate::tuning::{LINK_SETTLED, PIECES_FIRST, SLOW_TRAILING, WITHHELD_SLACK};
+use crate::waste::Waste;
 use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
@@ -67,6 +68,9 @@ impl Core {
 
     pub(super) fn on_fetched(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
+        if !self.mempool.pool.count_repeat(id, Waste::Refetched) {
+            self.mempool.pool.wasted.waste(Waste::Fetched, id.bytes as usize);
+        }
         if !self.mempool.pool.is_pinned(id) {
             self.counters.batches_fetched +=
                 u64::from(self.mempool.add_reported(&self.outlook(), &batch, from, number));
@@ -83,12 +87,15 @@ impl Core {
     }
 
     pub(super) fn on_batch(&mut self, from: ValidatorId, batch: Batch, origin: Option<ValidatorId>) {
-        let pinned = self.mempool.pool.is_pinned(batch.id());
+        let (pinned, bytes) = (self.mempool.pool.is_pinned(batch.id()), batch.bytes().len());
         let is_shut_out = self.peers.is_barred(self.now, from) || self.mempool.is_rationed(self.now, from);
         match (pinned || !is_shut_out).then(|| self.mempool.add(self.now, batch, from, origin)) {
             Some(Arrival::New) => self.chain.stirred |= pinned,
             Some(Arrival::Known) => {}
-            Some(Arrival::NoRoom) | None => self.counters.frames_dropped += 1,
+            Some(Arrival::NoRoom) | None => {
+                self.counters.frames_dropped += 1;
+                self.mempool.pool.wasted.waste(Waste::Refused, bytes);
+            }
         }
     }
 
@@ -102,6 +109,7 @@ impl Core {
 
     pub(super) fn on_dealt(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
+        self.mempool.pool.count_repeat(id, Waste::Resent);
         self.on_origins_batch(from, batch, number);
         // Nobody is named a withholder for a small batch, so the leader must carry that in any case.
         if let Some(held) = self.mempool.pool.get_mut(id).filter(|_| id.bytes as usize >= DEALT_BYTES_MIN) {

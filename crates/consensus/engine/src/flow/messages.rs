@@ -3,6 +3,7 @@
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::waste::Waste;
 use crate::wire::{Heartbeat, Unsound};
 
 /// What one peer may have waiting for the next epoch.
@@ -117,7 +118,10 @@ impl Core {
                 self.corroboration.take_headers(&headers);
                 self.settle_questions();
             }
-            Message::Batch(batch, number) => self.on_origins_batch(from, batch, number),
+            Message::Batch(batch, number) => {
+                self.mempool.pool.count_repeat(batch.id(), Waste::Resent);
+                self.on_origins_batch(from, batch, number)
+            }
             Message::Entrusted(batch, number) => self.on_entrusted(from, batch, number),
             Message::Fetched(batch, number) => self.on_fetched(from, batch, number),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),

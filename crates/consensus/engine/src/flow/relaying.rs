@@ -5,6 +5,7 @@ use switchyard_protocol::{Host, Recipient, Standing};
 use super::*;
 use crate::routing::{Company, Offence};
 use crate::tuning::PIECE_LIFETIME;
+use crate::waste::Waste;
 use crate::wire::{Label, LadenNote, Parcel, Piece, Plan};
 
 /// A leader deals out any note whose copies for everybody would come to more than this, such as a large network's
@@ -101,6 +102,9 @@ impl Core {
         if self.peers.is_convicted(self.now, from) {
             return;
         }
+        if self.router.is_spare(piece) {
+            self.mempool.pool.wasted.waste(Waste::SparePiece, frame.len());
+        }
         match self.router.take_piece(self.now, (from, piece, frame), &self.chain.epochs, &mut self.outbox) {
             Ok(None) => {}
             Ok(Some(Parcel::Batch(batch, number))) => self.on_dealt(piece.label.author, batch, number),
@@ -131,7 +135,10 @@ impl Core {
         let gathering = self.chain.tree.gathering().map(|node| &node.proposal);
         let carried: Vec<_> = gathering.filter_map(|proposal| self.router.take_batches(proposal)).collect();
         for (author, batches) in carried {
-            batches.into_iter().for_each(|batch| self.on_batch(author, batch, None));
+            for batch in batches {
+                self.mempool.pool.count_repeat(batch.id(), Waste::Recarried);
+                self.on_batch(author, batch, None);
+            }
         }
     }
 }

@@ -84,7 +84,11 @@ impl Core {
             },
             key: Some(self.guard.public_key),
             awaits_key: self.awaits_key(),
-            counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
+            counters: Counters {
+                parcels_missed: self.router.parcels_missed,
+                wasted_bytes: self.mempool.pool.wasted.clone(),
+                ..self.counters.clone()
+            },
         }
     }
 }

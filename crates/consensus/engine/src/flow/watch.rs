@@ -112,6 +112,7 @@ impl Core {
             let [from, to] = [self.leader, status.leader].map(|leader| leader.map(|leader| leader.0));
             tracing::info!(%round, old_leader = from, new_leader = to, "the view has changed, because {reason}");
             self.counters.view_changes += 1;
+            self.counters.view_change_reasons.add(reason.name(), 1);
             self.counters.backstop_turns += u64::from(reason == Reason::Overdue);
         }
         self.observe_leader(status.leader, status.round);

@@ -312,6 +312,7 @@ impl Mempool {
             self.surged = Some(outlook.now);
         }
         self.rations.charge(outlook.now, step, |batch| self.pool.is_queued(batch));
+        self.pool.wasted.waste_in(step);
         let (used, unused) = step.proposal.batches.split_at(step.execution.batches_used as usize);
         let is_own = |batch: &&BatchRef| self.pool.is_queued(BatchRef { source: self.me, ..**batch });
         let own_bytes = used.iter().filter(is_own).map(|batch| batch.id.bytes as usize).sum();

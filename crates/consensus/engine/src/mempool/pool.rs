@@ -15,8 +15,9 @@ use super::credit::Credit;
 use super::manifests;
 use crate::budget::LENT_BYTES_MAX;
 use crate::tuning::LOOSE_LIFETIME;
+use crate::waste::Waste;
 use crate::wire::BatchNumber;
-use crate::{ClockNeeds, Map, Set};
+use crate::{ByCause, ClockNeeds, Map, Set};
 
 const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
 /// What a batch costs beside its bytes, so that tiny ones cannot outgrow a share.
@@ -88,6 +89,7 @@ pub struct Pool {
     committed_order: VecDeque<(BatchId, Height)>,
     /// The highest turn that has been committed.
     turn_served: u64,
+    pub wasted: ByCause,
 }
 
 fn short_queue_max(committee: Committee) -> usize {
@@ -112,6 +114,7 @@ impl Pool {
             committed: Map::default(),
             committed_order: VecDeque::new(),
             turn_served: 0,
+            wasted: ByCause::default(),
         }
     }
 
@@ -156,6 +159,15 @@ impl Pool {
         self.committed.get(&id).map(|committed| committed.after)
     }
 
+    /// Counts a batch that has come, if it is here already or has been committed.
+    pub fn count_repeat(&mut self, id: BatchId, cause: Waste) -> bool {
+        let is_repeat = self.held.contains_key(&id) || self.committed.contains_key(&id);
+        if is_repeat {
+            self.wasted.waste(cause, id.bytes as usize);
+        }
+        is_repeat
+    }
+
     pub fn own_loose_bytes(&self) -> usize {
         self.shares[self.me.index()].loose_bytes
     }
@@ -188,7 +200,7 @@ impl Pool {
             let Some((spare, debtor)) = debtors.find_map(|its| Some((self.newest_spare(its)?, its))) else {
                 return;
             };
-            self.dequeue(spare, debtor);
+            self.evict(spare, debtor);
         }
     }
 
@@ -266,8 +278,13 @@ impl Pool {
     pub fn make_room(&mut self, batch: BatchRef) {
         while !self.fits(batch.source, batch.id) {
             let Some(id) = self.newest_spare(batch.source) else { return };
-            self.dequeue(id, batch.source);
+            self.evict(id, batch.source);
         }
+    }
+
+    fn evict(&mut self, id: BatchId, origin: ValidatorId) {
+        self.dequeue(id, origin);
+        self.wasted.waste(Waste::Evicted, id.bytes as usize);
     }
 
     fn newest_spare(&self, origin: ValidatorId) -> Option<BatchId> {
@@ -337,8 +354,9 @@ impl Pool {
         }
         self.pins.remove(&id);
         self.vouched.remove(&id);
-        if self.origins(id).is_empty() {
-            self.held.remove(&id);
+        if self.origins(id).is_empty() && self.held.remove(&id).is_some() && !self.committed.contains_key(&id)
+        {
+            self.wasted.waste(Waste::Abandoned, id.bytes as usize);
         }
     }
 
@@ -350,10 +368,10 @@ impl Pool {
             self.turn_served = self.turn_served.max(self.turn(id, origin));
             self.dequeue(id, origin);
         }
-        self.unpin(id);
         if self.committed.insert(id, Committed { after, copy_due: fetched }).is_none() {
             self.committed_order.push_back((id, after));
         }
+        self.unpin(id);
         if self.committed_order.len() > COMMITTED_REMEMBERED_MAX
             && let Some((oldest, _)) = self.committed_order.pop_front()
         {
@@ -428,7 +446,10 @@ impl Pool {
         let is_stale = |id, held: &Pooled| now - held.refreshed > LOOSE_LIFETIME && !self.is_pinned(id);
         let stale: Vec<_> =
             self.held.iter().filter(|(id, held)| is_stale(**id, held)).map(|(id, _)| *id).collect();
-        stale.into_iter().for_each(|id| self.remove(id));
+        for id in stale {
+            self.remove(id);
+            self.wasted.waste(Waste::Evicted, id.bytes as usize);
+        }
     }
 
     pub fn loose_bytes(&self) -> usize {

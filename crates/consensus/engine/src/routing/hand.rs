@@ -241,6 +241,14 @@ impl Hand {
         }
     }
 
+    pub fn is_spare(&self, piece: &Piece) -> bool {
+        let is_covered = |held: &Held| {
+            held.count >= held.shape.needed
+                || held.frames.get(usize::from(piece.index)).is_some_and(Option::is_some)
+        };
+        piece.label.serial <= self.floor || self.parcels.get(&piece.label.serial).is_some_and(is_covered)
+    }
+
     /// The piece's plan must be known.
     pub fn take_piece(
         &mut self,

@@ -438,6 +438,11 @@ impl Router {
         taken
     }
 
+    /// Whether the piece can add nothing to its parcel.
+    pub fn is_spare(&self, piece: &Piece) -> bool {
+        self.hands.get(&piece.label.author).is_some_and(|hand| hand.is_spare(piece))
+    }
+
     /// The batches that came with `proposal`, and who answers for them. Its proposer may have been replaced since.
     pub fn take_batches(&mut self, proposal: &Proposal) -> Option<(ValidatorId, Vec<Batch>)> {
         let hand = self.hands.get_mut(&proposal.proposer)?;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use switchyard_engine::{ByCause, Counters};
 use switchyard_types::link::Lane;
 use switchyard_types::*;
 
@@ -80,6 +81,9 @@ pub struct Figures {
     pub usage: Usage,
     /// As the median validator has counted them.
     pub view_changes: u64,
+    /// What the mean honest validator has counted, by name.
+    pub view_change_reasons: BTreeMap<String, f64>,
+    pub wasted_bytes: BTreeMap<String, f64>,
     validators: usize,
     tallies: Vec<Tally>,
 }
@@ -129,6 +133,14 @@ impl Figures {
         bytes / self.validators as u64 / self.committed().max(1)
     }
 
+    /// The causes of at least one wasted byte for each committed transfer, and the reasons for view changes.
+    pub fn causes(&self) -> String {
+        let wasted = self.wasted_bytes.iter().map(|(cause, bytes)| (cause, bytes / self.committed().max(1) as f64));
+        let wasted = wasted.filter(|(_, each)| *each >= 1.0).map(|(cause, each)| format!("{cause}={each:.0}"));
+        let reasons = self.view_change_reasons.iter().map(|(reason, count)| format!("{reason}:{count:.1}"));
+        Vec::from_iter(wasted.chain(reasons)).join(" ")
+    }
+
     fn committed(&self) -> u64 {
         self.tallies.iter().map(|tally| tally.committed).sum()
     }
@@ -162,7 +174,11 @@ impl Cluster {
             let of = |machine| cluster.status(machine).map_or(0, |status| status.counters.view_changes);
             Vec::from_iter(cluster.everyone().into_iter().map(of))
         };
-        let before = view_changes(self);
+        let counters = |cluster: &Self| {
+            let of = |machine| Some((machine, cluster.status(machine)?.counters));
+            BTreeMap::from_iter(cluster.honest().into_iter().filter_map(of))
+        };
+        let (before, counted) = (view_changes(self), counters(self));
         self.usage = Usage::default();
         self.crowds.iter_mut().for_each(|paying| paying.tally = Tally::default());
         self.run_for(span);
@@ -171,8 +187,28 @@ impl Cluster {
         let mut changes = view_changes(self);
         changes.iter_mut().zip(before).for_each(|(count, before)| *count = count.saturating_sub(before));
         changes.sort_unstable();
-        let validators = self.setup.validators;
-        Figures { span, usage: self.usage, view_changes: changes[validators / 2], validators, tallies }
+        let (validators, counters) = (self.setup.validators, counters(self));
+        let mean = |family: fn(&Counters) -> &ByCause| {
+            let mut means = BTreeMap::<String, f64>::new();
+            for (machine, now) in &counters {
+                for (cause, count) in family(now).iter() {
+                    let before = counted.get(machine).map_or(0, |before| family(before).of(cause));
+                    *means.entry(cause.into()).or_default() +=
+                        count.saturating_sub(before) as f64 / counters.len() as f64;
+                }
+            }
+            means.retain(|_, mean| *mean > 0.0);
+            means
+        };
+        Figures {
+            span,
+            usage: self.usage,
+            view_changes: changes[validators / 2],
+            view_change_reasons: mean(|counters| &counters.view_change_reasons),
+            wasted_bytes: mean(|counters| &counters.wasted_bytes),
+            validators,
+            tallies,
+        }
     }
 
     pub(super) fn crowd_payment(&mut self, crowd: CrowdId) -> Submission {
