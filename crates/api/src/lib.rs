@@ -26,6 +26,14 @@ pub const STREAM_FINALITIES_KEPT: usize = 256;
 pub const PULSES_HEADER: &str = "switchyard-pulses";
 /// The header of a stream of submissions that asks for [`answer::Result::ShortInclusion`].
 pub const SHORT_INCLUSIONS_HEADER: &str = "switchyard-short-inclusions";
+/// The header of a stream of submissions that asks for [`Answers::credit`] and [`Answers::height`].
+pub const CREDIT_HEADER: &str = "switchyard-credit";
+/// The credit that a stream has before its first message.
+pub const FIRST_CREDIT_BYTES: u64 = 64 << 10;
+/// How many bytes a client leaves unanswered on a stream whose validator grants no credit.
+pub const UNCREDITED_WINDOW_BYTES: u64 = 4 << 20;
+/// So many reads of one connection wait for their turn. Further ones may be refused as busy.
+pub const READS_IN_FLIGHT_MAX: usize = 64;
 /// The header of a read whose client checks for itself that the chain stands, so that the validator need not.
 pub const CHECKS_FRESHNESS_HEADER: &str = "switchyard-checks-freshness";
 /// The most handoffs in one reply.
