@@ -288,7 +288,12 @@ impl Fake {
         };
         let copies = if conduct == Conduct::Floods { 1000 } else { 1 };
         let answers = vec![Answer { number, result: Some(result) }; copies];
-        Some(Ok(Answers { finalities, answers, slow: conduct == Conduct::CallsItselfSlow, ..Answers::default() }))
+        Some(Ok(Answers {
+            finalities,
+            answers,
+            slow: conduct == Conduct::CallsItselfSlow,
+            ..Answers::default()
+        }))
     }
 
     /// The recovery that it knows of.
