@@ -1,6 +1,6 @@
 //! The thread that owns the engine and the links, so that a vote crosses no other thread.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use switchyard_engine::{Engine, Input, Output, Phase, Recipient};
@@ -14,6 +14,7 @@ use crate::clock::{Clock, thread_time, wall_clock};
 use crate::interposer::Interposer;
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::Recorder;
+use crate::planned_stop::PlannedStop;
 use crate::workers::Workers;
 
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,7 +45,8 @@ impl<R: Interposer> Consensus<'_, R> {
         let [mut next_wall_clock, mut next_deliveries] = [self.clock.now(); 2];
         let (mut awake, mut ran) = (Duration::ZERO, thread_time());
         let mut remembered = EpochNumber(0);
-        while !signalled.load(Relaxed) {
+        let mut stop = PlannedStop::default();
+        while !stop.is_due(signalled, &mut self.engine, &self.gateway, self.clock.now()) {
             let began = Instant::now();
             self.hear_peers()?;
             let now = self.clock.now();

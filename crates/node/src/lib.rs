@@ -34,6 +34,7 @@ mod mailbox;
 mod monitor;
 pub mod observer;
 mod pager;
+mod planned_stop;
 pub mod ports;
 mod release;
 mod replies;

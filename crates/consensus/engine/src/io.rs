@@ -55,6 +55,8 @@ pub enum Input {
     Submit(Verified<Batch>),
     /// For this validator to sign and submit. It may be dropped, so the driver repeats it until the ledger shows it.
     Import(ImportStep),
+    /// Begins a planned stop. The driver may end the engine once it [is drained](crate::Engine::is_drained).
+    Drain,
     /// Asks for a proof of freshness.
     Read(ReadQuestion),
     /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].

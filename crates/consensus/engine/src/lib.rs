@@ -28,7 +28,7 @@ pub use io::*;
 pub use status::*;
 pub use switchyard_protocol::Recipient;
 pub use sync::REPLAY_BLOCKS_MAX;
-pub use tuning::PACE_FLOOR;
+pub use tuning::{DRAIN_MAX, PACE_FLOOR};
 
 /// Has a fixed seed, so that a simulated run repeats. Every one is bounded in size.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -269,3 +269,8 @@ pub const WRITE_PATIENCE: Duration = ms(1000);
 pub const SYNC_TIME_MAX: Duration = ms(3000);
 /// Or up to this, if their syncs keep taking longer. No payment outlives one such sync.
 pub const STEADY_SYNC_TIME_MAX: Duration = ms(60_000);
+
+/// A draining validator takes submissions for so long, since its clients have yet to hear of its stop.
+pub const DRAIN_GRACE: Duration = ms(400);
+/// It stops after so long, whatever duties it still has.
+pub const DRAIN_MAX: Duration = ms(2000);

@@ -151,6 +151,8 @@ pub enum Message {
     },
     /// Answers [`Request::Headers`], newest first.
     Headers(Vec<Header>),
+    /// The sender will stop in a moment, as planned, and should be spared all duties. Since wire version 9.
+    Draining,
 }
 
 /// A committed proposal, and the newest block after it.

@@ -145,6 +145,7 @@ fn samples_since_9() -> Vec<Message> {
         Message::Ancestry { height, descendant: header.clone().into(), path: vec![digest] },
         Message::Request(Request::Headers { proposal: digest }),
         Message::Headers(vec![header]),
+        Message::Draining,
     ]
 }
 

@@ -172,6 +172,17 @@ impl Gateway {
         self.context.is_slow.store(is_slow, std::sync::atomic::Ordering::Relaxed);
     }
 
+    /// Tells every client that submits that this validator is about to stop.
+    pub fn set_draining(&self) {
+        self.set_slow(true);
+        self.context.is_draining.send_replace(true);
+    }
+
+    /// Whether every submission that it has taken has been answered.
+    pub fn owes_nothing(&self) -> bool {
+        self.context.door.reserved_bytes() == 0
+    }
+
     /// Call it with the engine's `batch_interval()` after every flush.
     pub fn set_batch_interval(&self, interval: Duration) {
         self.context

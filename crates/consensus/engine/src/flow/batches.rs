@@ -45,6 +45,9 @@ impl Core {
 
     pub fn intake(&self) -> Result<Room, DropReason> {
         self.may_submit()?;
+        if self.has_closed_its_door() {
+            return Err(DropReason::Behind);
+        }
         let waiting_bytes = self.is_carrying().then(|| self.mempool.pool.own_loose_bytes());
         Some(self.peers.line.narrow(self.now, self.mempool.room(self.now), self.copies(), waiting_bytes))
             .filter(|room| room.bytes > 0 && !self.peers.line.is_too_soon(self.now, room))

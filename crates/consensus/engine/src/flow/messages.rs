@@ -136,6 +136,7 @@ impl Core {
             Message::Request(request) => self.on_request(from, request),
             Message::Pruned => self.fetcher.take_pruned(from, &self.chain),
             Message::Hello { nonce } => self.on_hello(from, nonce),
+            Message::Draining => self.on_draining(from),
             Message::Recovery(handoffs) => self.on_recovery(from, &handoffs),
             Message::Eras(handoffs) => self.on_eras(from, &handoffs),
             Message::Report(report) => self.on_report(from, *report),
@@ -197,6 +198,7 @@ impl Core {
         if up {
             self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
             self.heartbeats.take_link();
+            self.announce_drain_to(peer);
             self.send_own_batches(peer);
             self.repeat_votes(Recipient::One(peer));
         } else {

@@ -92,6 +92,7 @@ impl Core {
             proved: None,
             own_batches: Default::default(),
             gathering: Default::default(),
+            drain: None,
             early: vec![Default::default(); committee.numbers()],
             evidence,
             laggards: BTreeMap::new(),

@@ -524,6 +524,13 @@ impl Router {
         if self.company.slow.contains(self.me) { PIECE_PATIENCE } else { Duration::ZERO }
     }
 
+    /// Whether the leader or a busy origin counts on this validator as a relay.
+    pub fn is_relay(&self) -> bool {
+        let authors = self.busy.iter().chain(self.leader).filter(|&author| self.company.live.contains(author));
+        let mut circles = authors.filter_map(|author| self.hands.get(&author)?.own_circle());
+        circles.any(|circle| circle.relays.contains(&self.me) && circle.members().count() > 1)
+    }
+
     /// Whether pieces of the leader's or a busy origin's are expected.
     pub fn awaits_pieces(&self) -> bool {
         let mut hands = self.busy.iter().chain(self.leader).filter_map(|author| self.hands.get(&author));

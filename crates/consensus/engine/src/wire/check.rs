@@ -81,6 +81,7 @@ impl Message {
             | Self::Fetched(..)
             | Self::Manifest(_)
             | Self::Pruned
+            | Self::Draining
             | Self::Landmark { .. }
             | Self::Shown(_)
             | Self::Entrusted(..)

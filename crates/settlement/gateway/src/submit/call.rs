@@ -65,6 +65,7 @@ async fn serve(
     }
     let mark = || (Instant::now(), outlet.caller.read_bytes.load(Relaxed));
     let (mut idle_since, mut read_before) = mark();
+    let mut draining = context.is_draining.subscribe();
     loop {
         tokio::select! {
             biased;
@@ -80,6 +81,7 @@ async fn serve(
                 writer.pulse().await?;
                 continue;
             }
+            Ok(()) = draining.changed() => writer.send(Answers::default()).await?,
             request = requests.message(), if entrance.is_some() => match (request?, &mut entrance) {
                 (Some(request), _) if request.submissions.len() > MESSAGE_SUBMISSIONS_MAX => {
                     let detail = format!("a message holds up to {MESSAGE_SUBMISSIONS_MAX} submissions");
@@ -277,6 +279,7 @@ impl<'a> Writer<'a> {
     }
 
     async fn send(&mut self, message: Answers) -> Result<(), Status> {
+        let message = Answers { draining: *self.context.is_draining.borrow(), ..message };
         self.outlet.send(vec![Answers { slow: self.context.is_slow.load(Relaxed), ..message }]).await?;
         self.sent_at = Instant::now();
         Ok(())

@@ -65,6 +65,19 @@ impl Cluster {
         }
     }
 
+    /// A planned stop of these machines at once. It runs until the last process has ended.
+    pub fn drain(&mut self, machines: &[MachineId]) {
+        machines.iter().for_each(|&machine| self.give(machine, switchyard_engine::Input::Drain));
+        while machines.iter().any(|&machine| self.machines[machine].is_running()) {
+            self.run_for(Duration::from_millis(10));
+            for &machine in machines {
+                if self.machines[machine].process.as_ref().is_some_and(|its| its.engine.is_drained()) {
+                    self.kill(machine);
+                }
+            }
+        }
+    }
+
     /// Kills the machine, and hands over its engine as it was.
     pub fn take_engine(&mut self, machine: MachineId) -> Engine {
         self.links_changed();

@@ -47,6 +47,7 @@ mod overload;
 mod oversize_reports;
 mod panels;
 mod passed_quorums;
+mod planned_stops;
 mod relays;
 mod rival_chains;
 mod rolling;
