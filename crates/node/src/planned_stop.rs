@@ -19,7 +19,13 @@ pub struct PlannedStop {
 
 impl PlannedStop {
     /// Begins to drain once the process is `signalled`. True when it should end.
-    pub fn is_due(&mut self, signalled: &AtomicBool, engine: &mut Engine, gateway: &Gateway, now: Time) -> bool {
+    pub fn is_due(
+        &mut self,
+        signalled: &AtomicBool,
+        engine: &mut Engine,
+        gateway: &Gateway,
+        now: Time,
+    ) -> bool {
         if !signalled.load(Relaxed) {
             return false;
         }

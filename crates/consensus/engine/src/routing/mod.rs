@@ -526,7 +526,8 @@ impl Router {
 
     /// Whether the leader or a busy origin counts on this validator as a relay.
     pub fn is_relay(&self) -> bool {
-        let authors = self.busy.iter().chain(self.leader).filter(|&author| self.company.live.contains(author));
+        let authors =
+            self.busy.iter().chain(self.leader).filter(|&author| self.company.live.contains(author));
         let mut circles = authors.filter_map(|author| self.hands.get(&author)?.own_circle());
         circles.any(|circle| circle.relays.contains(&self.me) && circle.members().count() > 1)
     }
