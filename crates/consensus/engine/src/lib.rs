@@ -29,8 +29,8 @@ pub use io::*;
 pub use status::*;
 pub use switchyard_protocol::Recipient;
 pub use sync::REPLAY_BLOCKS_MAX;
-pub use waste::ByCause;
 pub use tuning::{DRAIN_MAX, PACE_FLOOR};
+pub use waste::ByCause;
 
 /// Has a fixed seed, so that a simulated run repeats. Every one is bounded in size.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -14,7 +14,8 @@ use switchyard_types::link::Lane;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const HEADING: &str = "trouble                   seed  until s   p50   p99   max  served %  bytes each  views  leader  panel";
+const HEADING: &str =
+    "trouble                   seed  until s   p50   p99   max  served %  bytes each  views  leader  panel";
 
 #[derive(Parser)]
 struct Args {
@@ -49,7 +50,9 @@ fn main() {
     println!("{HEADING}");
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
-            scope.spawn(|| std::iter::from_fn(next).for_each(|(trouble, seed)| print!("{}", run(args, trouble, seed))));
+            scope.spawn(|| {
+                std::iter::from_fn(next).for_each(|(trouble, seed)| print!("{}", run(args, trouble, seed)))
+            });
         }
     });
 }
@@ -83,7 +86,8 @@ fn run(args: &Args, trouble: &str, seed: u64) -> String {
     let wan = args.wan.as_ref().map(|path| std::fs::read_to_string(path).expect("the map can be read"));
     let wan: toml::Table =
         wan.as_deref().unwrap_or(include_str!("../../../../wan5.toml")).parse().expect("the map is TOML");
-    let round_trips: Vec<Vec<u64>> = wan["round_trip_ms"].clone().try_into().expect("the map has round trips");
+    let round_trips: Vec<Vec<u64>> =
+        wan["round_trip_ms"].clone().try_into().expect("the map has round trips");
     let (regions, map) = (round_trips.len(), Some(Map::new(round_trips)));
     let setup = Setup { seed, map, ..Setup::new(protocol(&args.protocol).name, args.validators) };
     let (mut night, mut rows, mut until) = (Night::begin(setup, args.rate), String::new(), 0.0);
@@ -94,7 +98,8 @@ fn run(args: &Args, trouble: &str, seed: u64) -> String {
         let [p50, p99, max] = [50, 99, 100].map(|percent| night.wait(&figures, percent).as_millis());
         let busy = figures.of(night.busy);
         let leader = night.cluster.leader().unwrap_or_default();
-        let panel = night.cluster.status(leader).and_then(|status| status.panel).map_or(0, |panel| panel.len());
+        let panel =
+            night.cluster.status(leader).and_then(|status| status.panel).map_or(0, |panel| panel.len());
         writeln!(
             rows,
             "{trouble:<25} {seed:>4} {until:>8.1} {p50:>5} {p99:>5} {max:>5} {:>9} {:>11} {:>6} {leader:>6}{} {panel:>6}  {}",

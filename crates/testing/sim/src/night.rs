@@ -32,9 +32,11 @@ impl Night {
         let mut hardware = Hardware::new(8.0, (1_000.0 * part).max(100.0));
         hardware.costs.byte = Duration::from_nanos(4).div_f64(part);
         let Setup { seed, map, protocol, validators, .. } = setup;
-        let mut cluster = Cluster::start(Setup { seed, map, ..Setup::on(hardware, protocol, validators) }, None);
+        let mut cluster =
+            Cluster::start(Setup { seed, map, ..Setup::on(hardware, protocol, validators) }, None);
         cluster.expect_voting(&cluster.everyone(), WARM_UP);
-        let victims = Vec::from_iter((2..validators).step_by(3).take(cluster.genesis.committee().liars_max()));
+        let victims =
+            Vec::from_iter((2..validators).step_by(3).take(cluster.genesis.committee().liars_max()));
         let crowd = |machines: &[MachineId], transfers_per_payment| Crowd {
             transfers_per_payment,
             is_tagged: true,

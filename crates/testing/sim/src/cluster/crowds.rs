@@ -135,8 +135,10 @@ impl Figures {
 
     /// The causes of at least one wasted byte for each committed transfer, and the reasons for view changes.
     pub fn causes(&self) -> String {
-        let wasted = self.wasted_bytes.iter().map(|(cause, bytes)| (cause, bytes / self.committed().max(1) as f64));
-        let wasted = wasted.filter(|(_, each)| *each >= 1.0).map(|(cause, each)| format!("{cause}={each:.0}"));
+        let wasted =
+            self.wasted_bytes.iter().map(|(cause, bytes)| (cause, bytes / self.committed().max(1) as f64));
+        let wasted =
+            wasted.filter(|(_, each)| *each >= 1.0).map(|(cause, each)| format!("{cause}={each:.0}"));
         let reasons = self.view_change_reasons.iter().map(|(reason, count)| format!("{reason}:{count:.1}"));
         Vec::from_iter(wasted.chain(reasons)).join(" ")
     }
