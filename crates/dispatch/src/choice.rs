@@ -139,7 +139,8 @@ impl<T, A> Dispatcher<T, A> {
         passed: &ValidatorSet,
     ) -> Option<ValidatorId> {
         let size = self.committee.size();
-        let start = after.map_or_else(|| self.chance.random_range(0..size), |one| self.committee.place_of(one));
+        let start =
+            after.map_or_else(|| self.chance.random_range(0..size), |one| self.committee.place_of(one));
         let in_turn = self.committee.validators().cycle().skip(start).take(size);
         let candidates = in_turn.filter(|one| !passed.contains(*one) && self.is_sound(*one));
         let judged = Vec::from_iter(candidates.map(|one| (self.judge(now, one), one)));
@@ -185,7 +186,13 @@ impl<T, A> Dispatcher<T, A> {
 
     /// Replaces the stand-in for `home` if rivals keep taking clearly less time. Otherwise a liar could keep the office by
     /// answering everything just in time. One with a backlog is left to the [tests](crate::inquiry).
-    pub(crate) fn review_stand_in(&mut self, now: Duration, home: ValidatorId, rival: ValidatorId, wait: Duration) {
+    pub(crate) fn review_stand_in(
+        &mut self,
+        now: Duration,
+        home: ValidatorId,
+        rival: ValidatorId,
+        wait: Duration,
+    ) {
         let is_fit = self.is_sound(rival);
         let Some(route) = self.routes.get_mut(&RouteKey { home, is_bound: false }) else { return };
         let Some(stand_in) = self.peers.get(&route.target).filter(|_| route.target != home) else { return };

@@ -153,7 +153,9 @@ impl<T, A> Dispatcher<T, A> {
 
     pub fn on_timer(&mut self, now: Duration) {
         let lateness = now.saturating_sub(self.tick_at.unwrap_or(now));
-        if lateness > OVERTAKING_MARGIN && now >= self.blind_until {
+        // A process that is always late must still judge at every other turn.
+        let has_judged = self.blind_until + TICK <= self.tick_at.unwrap_or(now);
+        if lateness > OVERTAKING_MARGIN && has_judged {
             self.blind_until = now + lateness.min(self.patience.get());
         }
         while let Some(&(_, id)) = self.reviews.first().filter(|(at, _)| *at <= now) {
@@ -222,7 +224,8 @@ impl<T, A> Dispatcher<T, A> {
     }
 
     pub(crate) fn end_all(&mut self, is_wanted: impl Fn(&Open<T, A>) -> bool, end: impl Fn() -> End<A>) {
-        let wanted = BTreeSet::from_iter(self.open.iter().filter(|(_, open)| is_wanted(open)).map(|(id, _)| *id));
+        let wanted =
+            BTreeSet::from_iter(self.open.iter().filter(|(_, open)| is_wanted(open)).map(|(id, _)| *id));
         wanted.into_iter().for_each(|id| _ = self.end(id, end()));
     }
 

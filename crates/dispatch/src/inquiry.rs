@@ -98,7 +98,9 @@ impl<T, A> Dispatcher<T, A> {
     pub(crate) fn held_by(&self, validator: ValidatorId) -> impl Iterator<Item = (u64, &Slot)> {
         let stream = self.peers.get(&validator).map(|peer| &peer.stream);
         let slots = stream.into_iter().flat_map(|its| its.slots.range(its.relied_on_from..));
-        slots.map(|(number, slot)| (*number, slot)).filter(move |(number, slot)| self.is_relied_on(validator, *number, slot))
+        slots
+            .map(|(number, slot)| (*number, slot))
+            .filter(move |(number, slot)| self.is_relied_on(validator, *number, slot))
     }
 
     fn oldest_at(&mut self, validator: ValidatorId) -> Option<Oldest> {
@@ -107,11 +109,13 @@ impl<T, A> Dispatcher<T, A> {
             Some(open.since.max(self.routes[&open.route].since))
         };
         let first = self.held_by(validator).next();
-        let sent = first.and_then(|(_, its)| Some(Oldest { id: its.id, since: its.sent_at.min(waiting_since(its.id)?) }));
+        let sent = first
+            .and_then(|(_, its)| Some(Oldest { id: its.id, since: its.sent_at.min(waiting_since(its.id)?) }));
         let routes = self.routes.iter().filter(|(key, route)| !key.is_bound && route.target == validator);
         let queued = routes.filter_map(|(_, route)| route.oldest());
         let queued = queued.filter_map(|id| Some(Oldest { id, since: waiting_since(id)? }));
-        let (oldest, number) = (sent.into_iter().chain(queued).min_by_key(|its| its.since), first.map(|its| its.0));
+        let (oldest, number) =
+            (sent.into_iter().chain(queued).min_by_key(|its| its.since), first.map(|its| its.0));
         let stream = &mut self.peer(validator).stream;
         stream.relied_on_from = number.unwrap_or(stream.next_number);
         oldest
@@ -122,7 +126,8 @@ impl<T, A> Dispatcher<T, A> {
     fn test(&mut self, now: Duration, late: ValidatorId, id: Id) {
         let Inquiry { rivals, rounds, .. } = self.peer(late).inquiry;
         let (mut asked, began) = rivals.unwrap_or((ValidatorSet::default(), now));
-        let is_unheard = |rival: &ValidatorId| self.peers.get(rival).and_then(|its| its.heard_at) < Some(began);
+        let is_unheard =
+            |rival: &ValidatorId| self.peers.get(rival).and_then(|its| its.heard_at) < Some(began);
         let count = asked.iter().filter(is_unheard).count().max(1);
         if self.committee.validators().all(|one| one == late || asked.contains(one)) {
             asked = ValidatorSet::default();
@@ -140,7 +145,12 @@ impl<T, A> Dispatcher<T, A> {
         inquiry.next_test_at = now + interval.min(TEST_INTERVAL_MAX.max(patience));
     }
 
-    fn rival(&mut self, now: Duration, after: Option<ValidatorId>, passed: &ValidatorSet) -> Option<ValidatorId> {
+    fn rival(
+        &mut self,
+        now: Duration,
+        after: Option<ValidatorId>,
+        passed: &ValidatorSet,
+    ) -> Option<ValidatorId> {
         if let Some(best) = after.and_then(|_| self.best(now, after, passed)) {
             return Some(best);
         }
@@ -153,7 +163,8 @@ impl<T, A> Dispatcher<T, A> {
     pub(crate) fn take_evidence(&mut self, now: Duration, late: ValidatorId, rival: ValidatorId, id: Id) {
         let open = self.open.get(&id);
         let sent_as = open.and_then(|open| open.sent_as).filter(|(validator, _)| *validator == late);
-        let evidence = Evidence { rival, at: now, is_first: open.is_some(), number: sent_as.map(|its| its.1) };
+        let evidence =
+            Evidence { rival, at: now, is_first: open.is_some(), number: sent_as.map(|its| its.1) };
         let inquiry = &mut self.peer(late).inquiry;
         if inquiry.rivals.take().is_some() {
             (inquiry.rounds, inquiry.evidence) = (0, Some(evidence));
@@ -192,7 +203,13 @@ impl<T, A> Dispatcher<T, A> {
     }
 
     /// All the free submissions that wait for `validator` go to a stand-in. Its answers still count if they come first.
-    pub(crate) fn abandon(&mut self, now: Duration, validator: ValidatorId, heir: Option<ValidatorId>, cause: Cause) {
+    pub(crate) fn abandon(
+        &mut self,
+        now: Duration,
+        validator: ValidatorId,
+        heir: Option<ValidatorId>,
+        cause: Cause,
+    ) {
         let peer = self.peer(validator);
         peer.suspect(now, true);
         peer.inquiry = Inquiry::default();

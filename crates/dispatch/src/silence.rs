@@ -50,7 +50,8 @@ impl<T, A> Dispatcher<T, A> {
         let Some(owes_since) = stream.owes_since() else { return };
         let quiet_since = owes_since.max(peer.heard_at.unwrap_or_default());
         let opening = peer.distance.map(|round_trip| round_trip * OPENING_ROUND_TRIPS);
-        let allowed = (SILENCE_MIN + stream.round_trip.or(opening).unwrap_or(ROUND_TRIP_ASSUMED)) * (1 << alarms);
+        let allowed =
+            (SILENCE_MIN + stream.round_trip.or(opening).unwrap_or(ROUND_TRIP_ASSUMED)) * (1 << alarms);
         if now < quiet_since.max(peer.alarms.last_at) + allowed {
             return;
         }
@@ -74,7 +75,12 @@ impl<T, A> Dispatcher<T, A> {
 
     /// The `living` were the first to reply to an [`Effect::Call`]. If `silent` has still not been heard, it is left, and this
     /// returns a time by which it had stopped.
-    pub fn on_living(&mut self, now: Duration, silent: ValidatorId, living: &[ValidatorId]) -> Option<Duration> {
+    pub fn on_living(
+        &mut self,
+        now: Duration,
+        silent: ValidatorId,
+        living: &[ValidatorId],
+    ) -> Option<Duration> {
         let peer = self.peer(silent);
         let quiet_since = peer.alarms.quiet_since;
         if living.is_empty() || peer.heard_at > Some(quiet_since) {
