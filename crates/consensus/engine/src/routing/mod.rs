@@ -438,6 +438,11 @@ impl Router {
         taken
     }
 
+    /// Whether the piece can add nothing to its parcel.
+    pub fn is_spare(&self, piece: &Piece) -> bool {
+        self.hands.get(&piece.label.author).is_some_and(|hand| hand.is_spare(piece))
+    }
+
     /// The batches that came with `proposal`, and who answers for them. Its proposer may have been replaced since.
     pub fn take_batches(&mut self, proposal: &Proposal) -> Option<(ValidatorId, Vec<Batch>)> {
         let hand = self.hands.get_mut(&proposal.proposer)?;
@@ -522,6 +527,14 @@ impl Router {
     /// What a slow machine lacks probably waits in its own queues, which an answer would only lengthen.
     fn leeway(&self) -> Duration {
         if self.company.slow.contains(self.me) { PIECE_PATIENCE } else { Duration::ZERO }
+    }
+
+    /// Whether the leader or a busy origin counts on this validator as a relay.
+    pub fn is_relay(&self) -> bool {
+        let authors =
+            self.busy.iter().chain(self.leader).filter(|&author| self.company.live.contains(author));
+        let mut circles = authors.filter_map(|author| self.hands.get(&author)?.own_circle());
+        circles.any(|circle| circle.relays.contains(&self.me) && circle.members().count() > 1)
     }
 
     /// Whether pieces of the leader's or a busy origin's are expected.
