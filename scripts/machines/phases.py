@@ -11,7 +11,7 @@ from usage import Figures
 
 # The first four follow each other. The others lie within `proposal` and `certificate`.
 STAGES = ("intake", "proposal", "certificate", "receipt", "check", "execute", "fsync")
-SERIAL_THREADS = ("consensus", "executor", "log")
+SERIAL_THREADS = ("consensus", "preparer", "executor", "hasher", "log")
 # The long tail begins at this share of the machines.
 TAIL = 0.9
 
