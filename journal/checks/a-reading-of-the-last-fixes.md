@@ -35,6 +35,9 @@ It knows members 0 to 9, of whom 7 to 9 lie. The base has six newcomers, and a d
 They forge the newcomers' retirement, so that the members match the checker's, and the liars are then a quorum of the four that are left. The cure would be to demand that the checker's chain has reached the decision's epoch, or to sign the seats.
 Undone newcomers that have missed two recoveries are a quorum of old machines that run on, until they get the new checkpoint.
 
+That history was later reproduced as `thieves_cannot_choose_those_members_for_a_checker_that_is_behind_the_loss`, which failed first. The checker's chain must now have reached the decision's epoch.
+It must also have passed the same recoveries by then, since a chain that an earlier loss has given up has other members under the same epoch's number. Signing the seats was weighed again and left: a decision may go on to end a second epoch with other members, while the signed part that would hold them must not change.
+
 With that cure, a dropped loss serves only a quorum of the present keys of the members that it leaves. Assumption 3 excludes that, and now covers unused losses.
 
 ## The promises against `87d85ec5`

@@ -24,7 +24,7 @@ Again the checker receives the same bytes. Demanding a checkpoint only moves E f
 
 ## What the proofs do not cover
 
-Both need a whole quorum, and silence from everybody else. These cases with less have been fixed, and [one has not](#a-check-by-a-model-that-did-not-write-this).
+Both need a whole quorum, and silence from everybody else. These cases with less have been fixed, and so has [one that a check found](a-client-refuses-rival-chains.md).
 
 | Case | Fix |
 |---|---|
@@ -64,4 +64,4 @@ gave a stale balance in six of six reads, and a receipt, while the honest fourth
 
 **One avoidable part remains.** If the thieves first show a handoff of their own, the client follows that, and takes the honest validator's rival handoff for a lie. It cannot know which is true, but it could refuse both, as a new machine does.
 That was not built. Survivors of a true loss show such a rival too until the loss is confirmed, and for good if its drafter knew nothing of their keys. A client would thus need a state that it enters and leaves correctly in each of those cases, in every call.
-The case has an expected failure and is a known issue.
+It was [built later](a-client-refuses-rival-chains.md).

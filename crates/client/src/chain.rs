@@ -116,6 +116,10 @@ impl Chain {
         self.epochs.read().current().era()
     }
 
+    pub fn has_era(&self, era: Era) -> bool {
+        self.epochs.read().has_era(era)
+    }
+
     /// Fails unless `generation`, which `source` names in `epoch`, is the newest that this client can prove. An honest
     /// validator that has missed a recovery speaks of the chain that was given up, and would make the liars' word enough.
     pub async fn require_generation(
@@ -334,7 +338,7 @@ impl Chain {
         Ok(())
     }
 
-    fn epoch(&self) -> EpochNumber {
+    pub fn epoch(&self) -> EpochNumber {
         self.epochs.read().current().config.number
     }
 
@@ -368,14 +372,34 @@ impl Chain {
     /// Goes over to the epochs of `source`, if they hold a later recovery than any that is proved. The epochs that
     /// are proved may then be those of a chain that it gave up. True if they were replaced, by this call or another.
     pub async fn take_recovery(&self, source: &Api) -> Result<bool, Setback> {
+        Ok(self.take_handoffs(source).await?.0)
+    }
+
+    /// The same, and the era into which the newest handoff of `source` claims to lead.
+    pub async fn take_handoffs(&self, source: &Api) -> Result<(bool, Option<Era>), Setback> {
         let taken = self.take_recovery_from(self.root.clone(), identity, source).await;
         match &self.below_root {
             // The recovery may have given up what the checkpoint pins. Only the present keys vouch for it, so
             // nothing is believed that other keys have signed on the way from the genesis.
-            Some(genesis) if !matches!(taken, Ok(true)) => {
+            Some(genesis) if !matches!(taken, Ok((true, _))) => {
                 self.take_recovery_from(genesis.clone(), EpochChain::pinned, source).await
             }
             _ => taken,
+        }
+    }
+
+    /// The chain of `source`, if it passes through the checkpoint.
+    pub async fn branch_of(&self, source: &Api) -> Result<EpochChain, Setback> {
+        let mut theirs = self.root.clone();
+        loop {
+            let known = theirs.current().epoch;
+            let page = handoffs_after(known, source).await?;
+            for handoff in &page.handoffs {
+                theirs.extend(&decode(handoff)?)?;
+            }
+            if theirs.current().epoch == known || theirs.current().epoch.0 >= page.epoch {
+                return Ok(theirs);
+            }
         }
     }
 
@@ -384,7 +408,7 @@ impl Chain {
         mut theirs: EpochChain,
         adopt: fn(EpochChain) -> EpochChain,
         source: &Api,
-    ) -> Result<bool, Setback> {
+    ) -> Result<(bool, Option<Era>), Setback> {
         let known = self.epochs.read().newest_recovery();
         let (mut handoffs, mut decision) = (Handoffs::default(), None);
         loop {
@@ -432,7 +456,8 @@ impl Chain {
             *epochs = adopt(theirs);
             self.seats.set(self.directory.members(&epochs));
         }
-        Ok(epochs.newest_recovery() != known)
+        let newest = handoffs.last().and_then(|newest| Epoch::after(&newest.header));
+        Ok((epochs.newest_recovery() != known, newest.map(|its| its.era())))
     }
 
     /// If `handoff` is a recovery's, what was proved from its height on may no longer stand.
@@ -481,7 +506,7 @@ impl Chain {
     }
 }
 
-async fn handoffs_after(known: EpochNumber, source: &Api) -> Result<HandoffsReply, Setback> {
+pub async fn handoffs_after(known: EpochNumber, source: &Api) -> Result<HandoffsReply, Setback> {
     Ok(source
         .clone()
         .get_handoffs(HandoffsRequest { known_epoch: known.0, ..Default::default() })

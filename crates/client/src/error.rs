@@ -128,6 +128,6 @@ impl Error {
     }
 }
 
-fn owner(of_address: ValidatorId) -> String {
+pub(crate) fn owner(of_address: ValidatorId) -> String {
     if of_address == ValidatorId::OBSERVER { "an observer".into() } else { format!("validator {of_address}") }
 }

@@ -12,6 +12,7 @@
 //!    client has been idle. The look waits much longer while more of those are silent than can be faulty. It does not wait for
 //!    ever, since a proxy may accept what it never passes on.
 //! 5. No look waits again for an address whose silence goes on. The client keeps a question open there, to notice its end.
+//! 6. No answer is given while an address shows a [rival](crate::rivals) of the chain that the client has followed.
 //!
 //! So a look is a lease, and whoever makes a recovery [waits it out](RECOVERY_NOTICE) before calling the recovery done.
 
@@ -25,14 +26,15 @@ use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use switchyard_api::question::Call;
 use switchyard_api::{HandoffsRequest, Question, WitnessRequest};
-use switchyard_types::ValidatorSet;
+use switchyard_types::{EpochNumber, ValidatorSet};
 use tokio::sync::oneshot;
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::link::Link;
 use crate::observers::put;
-use crate::setback::Setback;
+use crate::rivals::Rivals;
+use crate::setback::{Setback, decode};
 use crate::{Client, Error};
 
 /// How long a look waits for addresses that may be out of reach.
@@ -57,6 +59,7 @@ pub(crate) struct Looks {
     /// The newest look listens until this is dropped.
     listening: Mutex<Option<oneshot::Sender<()>>>,
     unheard: Arc<Mutex<Unheard>>,
+    rivals: Rivals,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -95,11 +98,13 @@ impl Client {
         }
     }
 
-    /// Rule 1, for the answer to a call that `began` then.
+    /// Rules 1 and 6, for the answer to a call that `began` then.
     pub(crate) async fn await_look(&self, began: Instant) -> Result<(), Error> {
         let looks = &self.shared.looks;
-        if self.only.is_some() || looks.is_younger_than(COVER) {
+        if self.only.is_some() {
             return Ok(());
+        } else if looks.is_younger_than(COVER) {
+            return looks.rivals.require_none(&self.shared.chain);
         }
         let deadline = (began + self.timeout).max(Instant::now() + SILENCE_MAX);
         let look = async { while self.look().await.is_err() {} };
@@ -107,7 +112,8 @@ impl Client {
             detail: "too many validators accept a connection and do not answer, so they may know of a recovery that the \
                      others have missed"
                 .into(),
-        })
+        })?;
+        looks.rivals.require_none(&self.shared.chain)
     }
 
     fn look(&self) -> Look {
@@ -146,7 +152,7 @@ struct Survey {
     needed: usize,
     faulty_max: usize,
     patient_until: Instant,
-    /// Those that have named another generation.
+    /// Those that have named another generation or era.
     proving: Arc<Mutex<ValidatorSet>>,
     ends_at: Instant,
 }
@@ -154,10 +160,11 @@ struct Survey {
 impl Survey {
     async fn run(mut self, ended: oneshot::Sender<()>, relieved: oneshot::Receiver<()>) {
         let (unheard, last) = (self.looks.unheard.clone(), *self.looks.covered_since.read());
-        let proving = self.proving.clone();
+        let (looks, all, proving) = (self.looks.clone(), self.waiting.clone(), self.proving.clone());
+        let asking = Asking { is_first: last.is_none(), proving: &proving, rivals: &looks.rivals, all: &all };
         let listened_enough = join(sleep(LISTENING_MAX), relieved);
         let hear = async |link: Arc<Link>| {
-            let has_replied = ask_while_silent(&link, last.is_none(), &proving).await;
+            let has_replied = ask_while_silent(&link, asking).await;
             let Unheard { silent, mute } = &mut *unheard.lock();
             [silent, mute].into_iter().for_each(|set| set.remove(link.validator));
             // An observer can show a recovery, but it seals none, so its lack of one counts for nothing.
@@ -209,11 +216,19 @@ impl Survey {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Asking<'a> {
+    is_first: bool,
+    proving: &'a Mutex<ValidatorSet>,
+    rivals: &'a Rivals,
+    all: &'a [Arc<Link>],
+}
+
 /// Whether it has replied. A connection that times out is tried again.
-async fn ask_while_silent(link: &Link, is_first: bool, proving: &Mutex<ValidatorSet>) -> bool {
+async fn ask_while_silent(link: &Link, asking: Asking<'_>) -> bool {
     loop {
         let began = Instant::now();
-        match ask(link, is_first, proving).await {
+        match ask(link, asking).await {
             Err(Setback::Unreachable { .. }) if began.elapsed() > SILENCE_MAX => {}
             reply => return reply.is_ok(),
         }
@@ -222,9 +237,11 @@ async fn ask_while_silent(link: &Link, is_first: bool, proving: &Mutex<Validator
 
 /// Only this address may answer, since a validator that carried the question would take it to its own peers. The first look
 /// fetches all the handoffs, and a later one only if the validator names an epoch or a generation that is news.
-async fn ask(link: &Link, is_first: bool, proving: &Mutex<ValidatorSet>) -> Result<(), Setback> {
-    if is_first {
-        return link.chain.take_recovery(&link.api).await.map(drop);
+async fn ask(link: &Link, Asking { is_first, proving, rivals, all }: Asking<'_>) -> Result<(), Setback> {
+    let is_proving = || _ = proving.lock().insert(link.validator);
+    if is_first || link.require_validator().is_err() && rivals.is_shown_by(link.validator) {
+        let (_, era) = link.chain.take_handoffs(&link.api).await?;
+        return rivals.examine(link, era, all, is_proving).await.or_else(unless_silent).map(drop);
     }
     if link.require_validator().is_err() {
         return link.chain.keep_up(&link.api).await;
@@ -234,7 +251,14 @@ async fn ask(link: &Link, is_first: bool, proving: &Mutex<ValidatorSet>) -> Resu
     let (word, _) =
         put(std::slice::from_ref(&link.api), WitnessRequest { question, validator: None }).await?;
     if word.generation[..] != link.chain.generation().0.0 {
-        proving.lock().insert(link.validator);
+        is_proving();
     }
-    link.require_generation_of(&word).await
+    let followed = link.require_generation_of(&word).await;
+    let place = (decode(&word.generation)?, EpochNumber(word.epoch));
+    followed.and(rivals.examine_epoch(link, place, all, is_proving).await.or_else(unless_silent))
+}
+
+/// An address whose chain does not pass through the checkpoint has replied all the same.
+fn unless_silent<T: Default>(setback: Setback) -> Result<T, Setback> {
+    if matches!(setback, Setback::Unreachable { .. }) { Err(setback) } else { Ok(T::default()) }
 }

@@ -72,8 +72,15 @@ impl EpochChain {
     }
 
     /// Whether this chain has had the members and the fault model of `sealing` in the epoch that `decision` ends. That is the
-    /// next one if the decision's base has ended its own.
+    /// next one if the decision's base has ended its own. Only a chain that has come to that epoch, by the same recoveries,
+    /// knows who they were.
     fn has_had_the_sealers_of(&self, decision: &Decision, sealing: &Signers) -> bool {
+        let until_then = self.before(decision.epoch);
+        if self.current().epoch < decision.epoch
+            || !until_then.handoffs().generations_passed().eq(decision.follows.iter().copied())
+        {
+            return false;
+        }
         let is_base =
             |its: &Handoff| its.header.epoch == decision.epoch && its.header.hash() == decision.base.block;
         let next = self.handoffs().iter().any(is_base).then(|| decision.epoch.next());
@@ -178,6 +185,15 @@ impl EpochChain {
         }
         let before_recovery = theirs.missed_recoveries(self).next().map(|its| self.before(its.header.epoch));
         theirs.last_kept_by(before_recovery.as_ref().unwrap_or(self), height, None).is_some()
+    }
+
+    /// Whether `own`, the chain that a checker has followed, may be the work of keys that this one has retired: they have
+    /// parted, and neither gives way. `decision` is the one for the newest recovery of `own`.
+    pub fn disputes(&self, own: &Self, decision: Option<&Approved<Decision>>) -> bool {
+        let Some(turn) = self.first_turn_from(own) else { return false };
+        (own.current().epoch > turn.epoch || !self.has_every_era_of(own))
+            && self.signers(turn.epoch).is_ok_and(|shared| self.can_retired_keys_certify(&shared))
+            && self.precedence(own, decision) == Precedence::Own
     }
 
     /// Whether a certificate of these `signers` proves nothing by itself any more: the keys that this chain has retired

@@ -62,7 +62,7 @@ impl EpochChain {
 
     /// The first header by which this chain begins an era, and which `other` lacks. Other handoffs are soon dropped, so
     /// their absence shows nothing.
-    fn first_turn_from(&self, other: &Self) -> Option<&Header> {
+    pub(crate) fn first_turn_from(&self, other: &Self) -> Option<&Header> {
         self.handoffs().iter().find(|its| its.begins_era() && !other.holds(its)).map(|its| &its.header)
     }
 

@@ -213,11 +213,10 @@ fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced
     honest.folder.await_status(|status| status["validators"][3]["state"] == "voting");
 }
 
-/// A known issue. Thieves of three founding keys run at those members' addresses, and have ended an epoch of their own. The
+/// Thieves of three founding keys run at those members' addresses, and have ended an epoch of their own. The
 /// client hears them before the honest validator 3.
 #[test]
-#[should_panic(expected = "the thieves are believed")]
-fn known_bug_a_client_that_has_followed_thieves_takes_an_honest_validator_for_a_liar() {
+fn a_client_that_has_followed_thieves_stops_once_an_honest_validator_shows_its_chain() {
     let spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     let [mut honest, mut thieves] = [(); 2].map(|()| Net::write(&spec));
     honest.start_all();
@@ -232,6 +231,14 @@ fn known_bug_a_client_that_has_followed_thieves_takes_an_honest_validator_for_a_
         honest.processes.start(ValidatorId(3)).unwrap();
         honest.folder.await_status(|status| status["validators"][3]["answered"] == true);
         tokio::time::sleep(switchyard_client::RECOVERY_NOTICE).await;
-        assert!(client.account(AccountId(1), None).await.is_err(), "the thieves are believed");
+        let refusal = client.account(AccountId(1), None).await.expect_err("the thieves are believed");
+        assert!(refusal.to_string().contains("newest checkpoint"), "{refusal}");
     });
+    // A new client hears both chains at once, and follows either.
+    for _ in 0..4 {
+        thieves.folder.with_client(async |client, _| {
+            let read = client.with_timeout(Duration::from_secs(2)).account(AccountId(1), None).await;
+            assert!(read.is_err(), "the thieves are believed");
+        });
+    }
 }

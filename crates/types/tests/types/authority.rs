@@ -306,6 +306,50 @@ fn thieves_cannot_choose_the_members_that_a_dropped_loss_leaves() {
     assert!(!checker.epochs.gives_way_to(&forged.epochs, Some(&approved)));
 }
 
+/// The checker knows ten members, of whom 7 to 9 lie, and has missed six admissions. A loss that would have retired 0 to 5 was
+/// approved and never used. Thieves forge the newcomers' retirement, so that the liars are a quorum of those who are left.
+#[test]
+fn thieves_cannot_choose_those_members_for_a_checker_that_is_behind_the_loss() {
+    let founded = History::new(10, Byzantine).paid(1);
+    let checker = founded.with_new_keys(0..7);
+    let base = (0..6).fold(founded, |chain, _| chain.with_newcomer());
+    let mut decision = base.loss_of(&base);
+    (decision.undone.version, decision.undone.validator_keys) = (Some(FormatVersion::V5), members(0..7));
+    let leaver = |member| Leaver { member, successor: None };
+    decision.undone.salvage.leavers = members(0..6).into_iter().map(leaver).collect();
+    let retire = |chain: History, member| chain.changed(|next| next.retire(ValidatorId(member)));
+    let recovered = (10..16).fold(base, retire).ended_after(decision.base.block, Some(&decision), |_| ());
+    let forged = (0..6).fold(recovered, retire).changed(|_| ()).sealed_by(7..10);
+    let generation = Generation::first(checker.epochs.network());
+    let approve = |member| (member, decision.approve(generation, &KEYS.key(TestKey::Operator(member))));
+    let approved = Approved { approvals: members(6..10).into_iter().map(approve).collect(), motion: decision };
+    assert!(!checker.epochs.gives_way_to(&forged.epochs, Some(&approved)));
+}
+
+#[test]
+fn a_chain_that_has_retired_the_keys_at_the_parting_disputes_the_other() {
+    let honest = founded().with_new_keys(0..3);
+    let forged = [
+        founded().paid(2).changed(|_| ()),
+        founded().paid(2).with_new_keys([3]),
+        founded().recovered(&founded().decision()),
+    ];
+    for its in &forged {
+        assert!(honest.epochs.disputes(&its.epochs, None));
+    }
+    for same in [founded(), honest.clone(), honest.with_newcomer()] {
+        assert!(!honest.epochs.disputes(&same.epochs, None) && !same.epochs.disputes(&honest.epochs, None));
+    }
+}
+
+#[test]
+fn a_chain_that_a_loss_has_given_up_disputes_nothing() {
+    let lost = founded().with_new_keys(0..3);
+    let unconfirmed = founded().recovered_with_keys(&founded().loss_of(&lost), 0..3);
+    let chains = [unconfirmed.changed(|_| ()), unconfirmed];
+    assert_eq!(chains.map(|its| lost.epochs.disputes(&its.epochs, None)), [false, true]);
+}
+
 /// The checker knows no key of the forged chain's second epoch, so it has seen none of them retired.
 #[test]
 fn thieves_gain_nothing_by_changing_to_keys_that_a_checker_has_never_seen() {

@@ -1,0 +1,121 @@
+//! Two chains that part at a change of keys, where each could be the work of keys that the other has retired.
+//!
+//! Handoffs cannot show which of them is true, so a client that has followed one and is shown the other gives no answer.
+//! That ends when one gives way to the other, or when the address that showed the rival no longer does. A checkpoint from
+//! after the change prevents it, since only chains that pass through the checkpoint are compared.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use switchyard_types::*;
+
+use crate::Error;
+use crate::chain::{Chain, decision_in, handoffs_after};
+use crate::error::owner;
+use crate::link::Link;
+use crate::setback::{Setback, decode};
+
+/// How long the other addresses have to show the decision that has given a rival up.
+const DECISION_WAIT_MAX: Duration = Duration::from_millis(500);
+
+type Place = (Generation, EpochNumber);
+
+#[derive(Default)]
+pub(crate) struct Rivals {
+    shown: Mutex<HashMap<ValidatorId, EpochChain>>,
+    /// Spares every answer the lock.
+    are_any: AtomicBool,
+    /// Where each address and this client were when that last showed no rival.
+    cleared: Mutex<HashMap<ValidatorId, [Place; 2]>>,
+}
+
+impl Rivals {
+    /// Fails while a rival stands against the `chain` that this client has followed.
+    pub fn require_none(&self, chain: &Chain) -> Result<(), Error> {
+        if !self.are_any.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        let (own, mut shown) = (chain.epochs(), self.shown.lock());
+        shown.retain(|_, rival| rival.disputes(&own, None));
+        self.are_any.store(!shown.is_empty(), Ordering::Release);
+        let Some(source) = shown.keys().min().copied().map(owner) else { return Ok(()) };
+        let detail = format!(
+            "the address of {source} shows a chain that has retired the keys by which this client has followed \
+             another, so one of the two may be forged. Put the members' newest checkpoint in this client's folder, and \
+             start it again"
+        );
+        Err(Error::Unavailable { detail })
+    }
+
+    pub fn is_shown_by(&self, source: ValidatorId) -> bool {
+        self.shown.lock().contains_key(&source)
+    }
+
+    /// For an address that says it is in this `generation` and `epoch`. Its newest handoff is fetched once in each.
+    pub async fn examine_epoch(
+        &self,
+        link: &Link,
+        (generation, epoch): Place,
+        all: &[Arc<Link>],
+        is_proving: impl FnOnce(),
+    ) -> Result<(), Setback> {
+        let places = [(generation, epoch), (link.chain.generation(), link.chain.epoch())];
+        if self.cleared.lock().get(&link.validator) == Some(&places) {
+            return Ok(());
+        }
+        let mut era = None;
+        if epoch > EpochNumber(1) {
+            let page = handoffs_after(EpochNumber(epoch.0 - 1), &link.api).await?;
+            if let Some(newest) = page.handoffs.last() {
+                era = Epoch::after(&decode::<Handoff>(newest)?.header).map(|its| its.era());
+            }
+        }
+        if !self.examine(link, era, all, is_proving).await? {
+            self.cleared.lock().insert(link.validator, places);
+        }
+        Ok(())
+    }
+
+    /// Notes whether an address whose newest handoff leads into `era` has a rival chain, and returns that.
+    pub async fn examine(
+        &self,
+        link: &Link,
+        era: Option<Era>,
+        all: &[Arc<Link>],
+        is_proving: impl FnOnce(),
+    ) -> Result<bool, Setback> {
+        // An address that has lost its disk takes nothing back.
+        let Some(era) = era else { return Ok(self.is_shown_by(link.validator)) };
+        let mut rival = None;
+        if !link.chain.has_era(era) {
+            is_proving();
+            let (theirs, own) = (link.chain.branch_of(&link.api).await?, link.chain.epochs());
+            if theirs.disputes(&own, None) && !is_given_up(&theirs, &own, all).await {
+                rival = Some(theirs);
+            }
+        }
+        let (is_rival, mut shown) = (rival.is_some(), self.shown.lock());
+        match rival {
+            Some(rival) => shown.insert(link.validator, rival),
+            None => shown.remove(&link.validator),
+        };
+        self.are_any.store(!shown.is_empty(), Ordering::Release);
+        Ok(is_rival)
+    }
+}
+
+/// Whether some address shows a decision by which the `rival` gives way to `own`.
+async fn is_given_up(rival: &EpochChain, own: &EpochChain, all: &[Arc<Link>]) -> bool {
+    let Some(recovery) = rival.missed_recoveries(own).next_back() else { return false };
+    let shows_it = async |link: &Arc<Link>| {
+        let page = handoffs_after(recovery.header.epoch, &link.api).await;
+        page.is_ok_and(|page| !rival.disputes(own, decision_in(&page).as_ref()))
+    };
+    let asked: FuturesUnordered<_> = all.iter().map(shows_it).collect();
+    tokio::time::timeout(DECISION_WAIT_MAX, asked.any(std::future::ready)).await.unwrap_or(false)
+}
