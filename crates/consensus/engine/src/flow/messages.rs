@@ -3,6 +3,7 @@
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::waste::Waste;
 use crate::wire::{Heartbeat, Unsound};
 
 /// What one peer may have waiting for the next epoch.
@@ -117,7 +118,10 @@ impl Core {
                 self.corroboration.take_headers(&headers);
                 self.settle_questions();
             }
-            Message::Batch(batch, number) => self.on_origins_batch(from, batch, number),
+            Message::Batch(batch, number) => {
+                self.mempool.pool.count_repeat(batch.id(), Waste::Resent);
+                self.on_origins_batch(from, batch, number)
+            }
             Message::Entrusted(batch, number) => self.on_entrusted(from, batch, number),
             Message::Fetched(batch, number) => self.on_fetched(from, batch, number),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
@@ -136,6 +140,7 @@ impl Core {
             Message::Request(request) => self.on_request(from, request),
             Message::Pruned => self.fetcher.take_pruned(from, &self.chain),
             Message::Hello { nonce } => self.on_hello(from, nonce),
+            Message::Draining => self.on_draining(from),
             Message::Recovery(handoffs) => self.on_recovery(from, &handoffs),
             Message::Eras(handoffs) => self.on_eras(from, &handoffs),
             Message::Report(report) => self.on_report(from, *report),
@@ -197,6 +202,7 @@ impl Core {
         if up {
             self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
             self.heartbeats.take_link();
+            self.announce_drain_to(peer);
             self.send_own_batches(peer);
             self.repeat_votes(Recipient::One(peer));
         } else {
