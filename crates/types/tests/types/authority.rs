@@ -322,7 +322,8 @@ fn thieves_cannot_choose_those_members_for_a_checker_that_is_behind_the_loss() {
     let forged = (0..6).fold(recovered, retire).changed(|_| ()).sealed_by(7..10);
     let generation = Generation::first(checker.epochs.network());
     let approve = |member| (member, decision.approve(generation, &KEYS.key(TestKey::Operator(member))));
-    let approved = Approved { approvals: members(6..10).into_iter().map(approve).collect(), motion: decision };
+    let approved =
+        Approved { approvals: members(6..10).into_iter().map(approve).collect(), motion: decision };
     assert!(!checker.epochs.gives_way_to(&forged.epochs, Some(&approved)));
 }
 
