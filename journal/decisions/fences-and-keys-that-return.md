@@ -48,3 +48,11 @@ The ledger knows nothing of keys that were replaced before version 5. Such a key
 before the replacement can sign with it, which matters only beside a standby that knows none of those other accounts.
 
 [A later check](../checks/version-5-for-payers.md) narrowed that case and listed the rest as a known issue. It also made a fence a string in JSON before a loss too.
+
+## Shared keys from before version 5
+
+That known issue was later ended. Barring every move to a fenced key had been rejected, since no account could then move to a running adapter. But only a service whose fence is from before the activation can be stale in this way.
+So the book of an upgraded network notes each key's first raise in version 5, and no account gets a fenced key without that note. The adapter forgets which account has which key at its first such raise.
+
+Comparing the fence's number with the time of the activation would have needed no note. But programs may choose their own numbers, so that would have barred some keys for good and let others pass.
+The cost is one note for each fenced key, and one restart of a service before the first account is moved to its key. The former expected failure now demands `weak_key`, and that the stale payment stays out after the raise too.

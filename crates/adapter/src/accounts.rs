@@ -5,7 +5,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use switchyard_client::{Cause, Proofs};
-use switchyard_types::{Account, AccountId, CurrencyId, Generation, Height};
+use switchyard_types::{Account, AccountId, CurrencyId, FormatVersion, Generation, Height};
 use tokio::time::timeout;
 
 use crate::caller::Caller;
@@ -30,6 +30,8 @@ struct Known {
     /// The highest block at which one of them was read.
     read_at: Height,
     times_forgotten: u64,
+    /// This process has last raised its fences before version 5.
+    has_old_fences: bool,
     units: Vec<Unit>,
 }
 
@@ -47,6 +49,15 @@ impl Accounts {
         let known = &mut *self.0.write();
         if known.generation != Some(generation) {
             *known = Known { generation: Some(generation), ..Known::default() };
+        }
+    }
+
+    /// A key that an account gave up before version 5 can return once its fence has been raised in that `version`. So the
+    /// first such raise ends what is remembered from before.
+    pub fn note_raise(&self, version: FormatVersion) {
+        let (known, is_old) = (&mut *self.0.write(), version < FormatVersion::V5);
+        if std::mem::replace(&mut known.has_old_fences, is_old) && !is_old {
+            known.accounts.clear();
         }
     }
 

@@ -26,6 +26,8 @@ pub enum Note<'a> {
     /// From version 5 on: a list says that the cut's scope was an issuer before the [`earliest`](IssuerLineage::earliest) known
     /// one. Lists fill the slots in turn. A first one that names nobody leaves [`Note::SCOPE`].
     FormerIssuer { earliest: AccountId, slot: u32 },
+    /// On a network that began before version 5: this key's fence has been raised since the activation.
+    RaisedFence { key: PublicKey },
 }
 
 impl Note<'_> {

@@ -20,7 +20,7 @@ pub enum Outcome {
     ZeroAmount,
     /// The order has opened one or more accounts.
     Opened(AccountId),
-    /// The key is unsafe or invalid, or is already a validator's.
+    /// The key is unsafe or invalid, is already a validator's, or has a fence behind which an outdated service could pay again.
     WeakKey,
     /// The account is another member's.
     NotHeld,

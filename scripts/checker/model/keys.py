@@ -20,17 +20,17 @@ class Keys(State):
     def raise_fence(self, key: bytes, number: int) -> str:
         old = self.state.get(("fence", key)) or 0
         is_guarded = self.config.version >= 5 and 2**52 <= old < 2**53
-        return (
-            "lapsed"
-            if number <= old + 1_250_000 * is_guarded
-            else self.put(("fence", key), number) or "settled"
-        )
+        if number <= old + 1_250_000 * is_guarded:
+            return "lapsed"
+        self.put(("version of fence", key), self.config.version)
+        return self.put(("fence", key), number) or "settled"
 
     def rekey(self, a: int, key: bytes) -> str:
         old = self.account(a).key
         if self.config.version >= 5 and key != old:
             returns = (a, key) in self.given_up
-            if self.is_retired(key) or (returns and self.state.get(("fence", key))):
+            may_return = returns or (self.state.get(("version of fence", key)) or 0) < 5
+            if self.is_retired(key) or (may_return and self.state.get(("fence", key))):
                 return "weak_key"
             self.given_up[a, old] = self.time
             if returns or (self.genesis.config.version < 5 and self.state.get(("fence", key))):

@@ -272,7 +272,9 @@ impl Adapter {
         require!(contest.enter(&standing, |fence| self.raises.has(fence)), Superseded, "{SUPERSEDED}");
         contest.may_follow_0_8 |= !contest.has_had_tenure
             && standing.values().any(|fence| (1..GUARDED_FENCES.start).contains(fence));
-        raise_the_rest(&mut contest.raised, standing, raise).await?;
+        let raised = raise_the_rest(&mut contest.raised, standing, raise).await;
+        self.accounts.note_raise(self.client.epochs().current().version);
+        raised?;
         let (height, fences) = self.read_fences().await?;
         let has_begun = contest.wins(&fences)
             && self.reach(generation, height).await?

@@ -62,12 +62,13 @@ impl State {
     }
 
     /// Of two services that raise a fence to the same number, only the first succeeds.
-    pub fn raise_fence(&mut self, id: AccountId, number: u64) -> Verdict {
+    pub fn raise_fence(&mut self, id: AccountId, number: u64, place: (Stamp, u32)) -> Verdict {
         let key = self.accounts.reserve(self.accounts.holder(id).ok_or(Outcome::UnknownAccount)?).key;
         let fence = self.accounts.keys.get(key).fence;
         let step = if self.follows(FormatVersion::V5) { limits::least_fence_step(fence) } else { 0 };
         require(number > fence + step, Outcome::Lapsed)?;
         self.accounts.keys.amend(key, |cell| cell.fence = number);
+        self.record_raise(id, place);
         Ok(Outcome::Settled)
     }
 }

@@ -179,7 +179,10 @@ impl<'a> Cutter<'a> {
             }
             Action::Account { account, order } => {
                 let (Ok(outcome) | Err(outcome)) = match order {
-                    AccountOrder::RaiseFence { number } => self.state.raise_fence(*account, *number),
+                    AccountOrder::RaiseFence { number } => {
+                        let place = (self.block.stamp, self.block.entries.transfers() as u32);
+                        self.state.raise_fence(*account, *number, place)
+                    }
                     AccountOrder::ResumeCurrency => self.state.resume_currency(*account),
                 };
                 self.execution.outcomes.push(outcome);

@@ -3,6 +3,9 @@
 //! The book notes which keys each account has had in the generation, since a recovery ends all earlier submissions anyway. A
 //! return leaves a memo among the ids, which outlives every submission that is dated before it. That cannot stop a service
 //! which has missed the change, and signs anew behind its old fence. So a key whose fence has been raised does not return within the generation.
+//!
+//! Version 4 noted no keys, so any move to a key may be a return for a service whose fence is from that time. No account gets
+//! such a key until its fence has been raised again.
 
 use switchyard_types::limits::ID_EARLY_MAX;
 use switchyard_types::*;
@@ -32,13 +35,19 @@ impl KeyChangeBounds {
     }
 }
 
-/// All that an order's execution looks up in the book, if it gives an account a key.
-pub fn key_notes(content: &Content) -> Option<[Note<'static>; 2]> {
-    let Action::Member { order: MemberOrder::RekeyAccount { account, key }, .. } = content.action else {
-        return None;
-    };
-    let generation = content.terms.generation?;
-    Some([Note::FirstKey { generation, account }, Note::LaterKey { generation, account, key }])
+/// All that an order's execution looks up in the book, if it gives an account a key or raises a fence.
+pub fn key_notes(Submission { key: signer, content, .. }: &Submission) -> Vec<Note<'static>> {
+    match (&content.action, content.terms.generation) {
+        (&Action::Member { order: MemberOrder::RekeyAccount { account, key }, .. }, Some(generation)) => vec![
+            Note::FirstKey { generation, account },
+            Note::LaterKey { generation, account, key },
+            Note::RaisedFence { key },
+        ],
+        (Action::Account { order: AccountOrder::RaiseFence { .. }, .. }, _) => {
+            vec![Note::RaisedFence { key: *signer }]
+        }
+        _ => Vec::new(),
+    }
 }
 
 fn start_of(key: &PublicKey) -> SubmissionId {
@@ -53,11 +62,26 @@ impl State {
         self.follows(FormatVersion::V5) && keys.find(key).is_some_and(|number| keys.get(number).accounts == 0)
     }
 
-    /// Whether `key` would return to `account` with a raised fence.
+    /// Whether `key` would return to `account` with a raised fence, or may do so with a fence from before version 5.
     pub fn is_barred(&self, account: AccountId, key: PublicKey) -> bool {
-        self.has_had(account, key)
+        (self.has_had(account, key) || self.lacks_note_of_raise(key))
             && self.accounts.get(account).is_some_and(|its| its.key != key)
             && self.has_raised_fence(&key)
+    }
+
+    fn lacks_note_of_raise(&self, key: PublicKey) -> bool {
+        self.follows(FormatVersion::V5)
+            && self.charter.has_unnoted_keys
+            && self.note(Note::RaisedFence { key }).is_none()
+    }
+
+    /// The order stands at `index` in its block.
+    pub fn record_raise(&mut self, account: AccountId, (stamp, index): (Stamp, u32)) {
+        let key = self.accounts.get(account).expect("its fence was raised").key;
+        if self.lacks_note_of_raise(key) {
+            let line = [(index, Outcome::Settled)];
+            self.take_note(Note::RaisedFence { key }, Scope::Account(account), stamp, line);
+        }
     }
 
     fn has_raised_fence(&self, key: &PublicKey) -> bool {

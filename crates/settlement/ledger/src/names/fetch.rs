@@ -46,7 +46,7 @@ impl Shelved {
             if let Action::Import { step: ImportStep::Piece(piece), .. } = &content.action {
                 keys.extend(piece.names.iter().flat_map(|name| [name.key, rival_key(&name.key, name.job)]));
             }
-            keys.extend(key_notes(content).into_iter().flatten().map(note_key));
+            keys.extend(key_notes(&candidate.submission).into_iter().map(note_key));
             if let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = &content.name {
                 let with_head = |((scope, _), offset)| (scope, name_key(scope, label, 0), offset);
                 let actors: Vec<_> =

@@ -144,32 +144,48 @@ fn a_key_that_is_given_again_after_a_recovery_pays_whether_or_not_the_validator_
     assert_eq!(fates, [(None, Included); 2], "two validators differ");
 }
 
-/// The fate of a payment that a stale service signs behind its fence, a second before or after the key is back.
-fn after_a_replacement_in_version_4(is_signed_before: bool) -> Fate {
+/// Account 1 has given up the key that it shared with account 17, behind whose fence a service runs.
+fn after_a_replacement_in_version_4() -> Chain {
     let mut chain = Chain::of(Genesis { version: 4, ..genesis(20) });
     raise(&mut chain, 17);
     rekey(&mut chain, 1, new_key(1));
     activate_version(&mut chain, FormatVersion::V5);
     chain.wait(Duration::from_secs(3600));
-    let earlier = chain.pay(1, 2, 5);
-    chain.wait(Duration::from_secs(1));
-    rekey(&mut chain, 1, key(1));
-    chain.wait(Duration::from_secs(1));
-    let mut stale = if is_signed_before { earlier } else { chain.pay(1, 2, 5) };
-    stale.content.terms.fence = Some(7);
-    chain.fate(&stale)
+    chain
 }
 
 #[test]
 fn a_shared_key_that_was_replaced_before_version_5_revives_nothing_behind_its_fence() {
-    assert_eq!(after_a_replacement_in_version_4(true), Fenced);
+    let mut chain = after_a_replacement_in_version_4();
+    assert_eq!(chain.account_order(17, AccountOrder::RaiseFence { number: 8 }), Settled);
+    let mut earlier = chain.pay(1, 2, 5);
+    earlier.content.terms.fence = Some(8);
+    chain.wait(Duration::from_secs(1));
+    assert_eq!(rekey(&mut chain, 1, key(1)), Settled);
+    chain.wait(Duration::from_secs(1));
+    assert_eq!(chain.fate(&earlier), Fenced);
 }
 
-/// A known issue: version 4 has not noted which keys an account has had, so this looks like a move to a running service's key.
+/// Version 4 has not noted which keys an account has had, so the return looks like a move to a running service's key.
 #[test]
-#[should_panic(expected = "the stale service pays again")]
 fn a_shared_key_that_was_replaced_before_version_5_lets_no_stale_service_sign_anew() {
-    assert_ne!(after_a_replacement_in_version_4(false), Included, "the stale service pays again");
+    for restarts in [false, true] {
+        let mut chain = after_a_replacement_in_version_4();
+        let pays_again = |chain: &mut Chain| {
+            chain.wait(Duration::from_secs(1));
+            let mut stale = chain.pay(1, 2, 5);
+            stale.content.terms.fence = Some(7);
+            chain.fate(&stale) == Included
+        };
+        assert_eq!(rekey(&mut chain, 1, key(1)), WeakKey);
+        assert!(!pays_again(&mut chain), "the stale service pays again");
+        for number in [8, 9] {
+            assert_eq!(chain.account_order(17, AccountOrder::RaiseFence { number }), Settled);
+            shelve(&mut chain, restarts);
+        }
+        assert_eq!(rekey(&mut chain, 1, key(1)), Settled);
+        assert!(!pays_again(&mut chain), "the stale service pays again");
+    }
 }
 
 #[test]
