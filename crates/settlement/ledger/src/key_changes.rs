@@ -38,11 +38,13 @@ impl KeyChangeBounds {
 /// All that an order's execution looks up in the book, if it gives an account a key or raises a fence.
 pub fn key_notes(Submission { key: signer, content, .. }: &Submission) -> Vec<Note<'static>> {
     match (&content.action, content.terms.generation) {
-        (&Action::Member { order: MemberOrder::RekeyAccount { account, key }, .. }, Some(generation)) => vec![
-            Note::FirstKey { generation, account },
-            Note::LaterKey { generation, account, key },
-            Note::RaisedFence { key },
-        ],
+        (&Action::Member { order: MemberOrder::RekeyAccount { account, key }, .. }, Some(generation)) => {
+            vec![
+                Note::FirstKey { generation, account },
+                Note::LaterKey { generation, account, key },
+                Note::RaisedFence { key },
+            ]
+        }
         (Action::Account { order: AccountOrder::RaiseFence { .. }, .. }, _) => {
             vec![Note::RaisedFence { key: *signer }]
         }
