@@ -54,7 +54,7 @@ pub fn held_bytes_max(committee: Committee) -> usize {
     held_bytes_per_peer(committee) * (committee.liars_max() + 2)
 }
 
-/// Datagrams that are sealed, and wait for their system call.
+/// Datagrams that wait to be sealed and sent.
 pub const SEALED_BYTES_MAX: usize = 1 << 20;
 
 /// The largest frame of [`Lane::Pieces`]. One fits a packet of 1,500 bytes.

@@ -1,5 +1,8 @@
 //! A datagram is its number, which is also its nonce, and then a sealed body.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
 use switchyard_types::ValidatorId;
@@ -44,21 +47,37 @@ impl Keys {
     }
 }
 
-pub(crate) struct Sealer(Keys);
+/// Appends a datagram that is yet to be sealed. No number may be used twice.
+pub(crate) fn write_unsealed(number: u64, body: &[u8], out: &mut Vec<u8>) {
+    out.extend_from_slice(&number.to_le_bytes());
+    out.extend_from_slice(body);
+    out.extend_from_slice(&[0; MAX_TAG_LEN]);
+}
+
+#[derive(Clone)]
+pub(crate) struct Sealer(Arc<Mutex<Keys>>);
 
 impl Sealer {
     pub fn new(secret: &[u8; 32]) -> Self {
-        Self(Keys::new(secret))
+        Self(Arc::new(Mutex::new(Keys::new(secret))))
     }
 
-    /// Appends the datagram to `out`. No number may be used twice.
-    pub fn seal(&mut self, number: u64, body: &[u8], out: &mut Vec<u8>) {
-        out.extend_from_slice(&number.to_le_bytes());
-        let start = out.len();
-        out.extend_from_slice(body);
-        let tag =
-            self.0.of(number).seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
-        out.extend_from_slice(tag.expect("a datagram is short").as_ref());
+    /// Each of the `datagrams` is from [`write_unsealed`].
+    pub fn seal_all<'a>(&self, datagrams: impl IntoIterator<Item = &'a mut [u8]>) {
+        let mut keys = self.0.lock();
+        for datagram in datagrams {
+            let (number, rest) = datagram.split_first_chunk_mut().expect("it starts with its number");
+            let (number, (body, room)) =
+                (u64::from_le_bytes(*number), rest.split_at_mut(rest.len() - MAX_TAG_LEN));
+            let tag = keys.of(number).seal_in_place_separate_tag(nonce(number), Aad::empty(), body);
+            room.copy_from_slice(tag.expect("a datagram is short").as_ref());
+        }
+    }
+
+    #[cfg(test)]
+    pub fn seal(&self, number: u64, body: &[u8], out: &mut Vec<u8>) {
+        write_unsealed(number, body, out);
+        self.seal_all([&mut out[..]]);
     }
 }
 

@@ -23,6 +23,7 @@ mod lobby;
 mod lull;
 mod notice;
 mod outlet;
+mod porter;
 mod route;
 mod send_queue;
 mod stalls;

@@ -12,9 +12,10 @@ use switchyard_types::{Committee, PublicKey, ValidatorId};
 use tokio::sync::oneshot;
 
 use crate::clamp::{self, Clamp, PAYLOAD_BYTES_MIN};
-use crate::envelope::{self, ENVELOPE_BYTES, Opener, Sealer};
+use crate::envelope::{self, Opener, Sealer};
 use crate::flow::{Class, DATAGRAM_BYTES_MAX, DATAGRAM_BYTES_MIN, Flow, Message, Packet, padding};
-use crate::outlet::{Porter, Train};
+use crate::outlet::Train;
+use crate::porter::Porter;
 use crate::stream::{Stream, TURN_BYTES};
 use crate::udp::{SLOT_BYTES, Udp};
 use crate::wan::Path;
@@ -132,7 +133,7 @@ impl OpenLink {
         }
         let open = || -> io::Result<Udp> {
             let (local, remote) = self.udp_ends.ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let udp = Udp::open(local, remote, self.path, self.porter.clone())?;
+            let udp = Udp::open(local, remote, self.path, self.sealer.clone(), self.porter.clone())?;
             udp.watch(registry, token(peer, SOCKETS - 1)).map(|()| udp)
         };
         match open() {
@@ -178,8 +179,7 @@ impl OpenLink {
             && let Some(number) = self.flow.next_datagram(now, class, packet)
         {
             let Some(udp) = &mut self.udp else { continue };
-            let seal = |out: &mut Vec<u8>| self.sealer.seal(number, &packet.bytes, out);
-            udp.send(now, train, class, packet.bytes.len() + ENVELOPE_BYTES, seal);
+            udp.send(now, train, class, number, &packet.bytes);
             // The kernel refuses a whole train for one datagram that is too large for the interface.
             if self.flow.has_probed() {
                 udp.flush(now, train);
@@ -387,7 +387,7 @@ mod tests {
 
     #[test]
     fn a_datagram_opens_neither_at_its_sender_nor_on_another_link() {
-        let ([mut sender, receiver], [_, other]) = (both_ends(), both_ends());
+        let ([sender, receiver], [_, other]) = (both_ends(), both_ends());
         let mut sealed = Vec::new();
         sender.sealer.seal(0, b"vote", &mut sealed);
         let opens = |mut end: OpenLink| end.opener.open(&mut sealed.clone()).is_some();

@@ -29,7 +29,11 @@ impl Lull {
         if !self.bucket.is_empty(woke) {
             self.bucket.spend(woke, new as u32 * DATAGRAM_INTERVAL);
         }
-        if self.bucket.is_nearly_full(woke) { woke } else { woke + WAKE_INTERVAL }
+        if self.is_on(woke) { woke + WAKE_INTERVAL } else { woke }
+    }
+
+    pub fn is_on(&self, now: Instant) -> bool {
+        !self.bucket.is_nearly_full(now)
     }
 }
 

@@ -1,20 +1,23 @@
-//! Hands sealed datagrams to the kernel, the long runs of heavy ones on a thread of their own.
+//! Seals a link's datagrams and hands them to the kernel, or leaves both to the [`Porter`].
 //!
 //! Unless the interface splits a train itself, the kernel does so within the system call, and takes each datagram
 //! through its whole stack. That is the largest cost of a piece, and no vote should wait for it.
 
 use std::collections::VecDeque;
-use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
+use std::sync::Arc;
 
+use parking_lot::{Mutex, MutexGuard};
 use quinn_udp::{Transmit, UdpSocketState};
-use switchyard_types::link::SEALED_BYTES_MAX;
+
+use crate::envelope::Sealer;
+use crate::flow::Class;
+use crate::porter::{Porter, Room};
 
 /// A longer train has large packets, which cost little for each byte.
 const PORTERS_TRAIN_BYTES_MAX: usize = 24 << 10;
 
-/// Datagrams that leave in one system call. Only the last may be shorter than the first.
+/// Datagrams that are yet to be sealed, and leave in one system call. Only the last may be shorter than the first.
 #[derive(Clone, Default)]
 pub(crate) struct Train {
     pub bytes: Vec<u8>,
@@ -22,80 +25,78 @@ pub(crate) struct Train {
     pub is_urgent: bool,
 }
 
-/// The thread that sends heavy trains. It ends with the last clone.
-#[derive(Clone)]
-pub(crate) struct Porter(mpsc::SyncSender<Weak<Outlet>>);
-
 /// A link's socket. Its trains leave in order, since the receiver would count an overtaken datagram as lost.
 pub(crate) struct Outlet {
     pub socket: UdpSocket,
     pub state: UdpSocketState,
     remote: SocketAddr,
+    sealer: Sealer,
     porter: Porter,
     platform: Mutex<Platform>,
 }
 
 #[derive(Default)]
 struct Platform {
-    waiting: VecDeque<Train>,
+    waiting: VecDeque<(Train, Room)>,
     /// A thread is sending, and will go on until none waits.
     is_served: bool,
-}
-
-impl Porter {
-    pub fn start() -> io::Result<Self> {
-        let (porter, calls) = mpsc::sync_channel::<Weak<Outlet>>(SEALED_BYTES_MAX / PORTERS_TRAIN_BYTES_MAX);
-        let serve =
-            move || calls.iter().filter_map(|call| call.upgrade()).for_each(|its| its.serve(its.platform()));
-        std::thread::Builder::new().name("porter".into()).spawn(serve)?;
-        Ok(Self(porter))
-    }
+    /// By class, whether the porter has a call from this outlet.
+    has_called: [bool; 2],
 }
 
 impl Outlet {
-    pub fn new(socket: UdpSocket, state: UdpSocketState, remote: SocketAddr, porter: Porter) -> Arc<Self> {
-        Arc::new(Self { socket, state, remote, porter, platform: Mutex::default() })
+    pub fn new(
+        socket: UdpSocket,
+        state: UdpSocketState,
+        remote: SocketAddr,
+        sealer: Sealer,
+        porter: Porter,
+    ) -> Arc<Self> {
+        Arc::new(Self { socket, state, remote, sealer, porter, platform: Mutex::default() })
     }
 
-    /// An urgent train waits for no other link's, and for no thread to wake. If the porter has too much, the caller
-    /// sends the train itself.
-    pub fn send(self: &Arc<Self>, train: &Train) {
-        let (mut platform, bytes) = (self.platform(), train.bytes.len());
-        let is_next = !platform.is_served && platform.waiting.is_empty();
+    /// If the porter has too much, the caller sends the train itself.
+    pub fn send(self: &Arc<Self>, train: &mut Train) {
+        let (mut platform, bytes) = (self.platform.lock(), train.bytes.len());
+        let is_worth_a_waking = !train.is_urgent && (bytes > train.stride || !platform.waiting.is_empty());
         let suits_porter =
-            !train.is_urgent && bytes <= PORTERS_TRAIN_BYTES_MAX && (bytes > train.stride || !is_next);
-        // A call stands for so many waiting bytes, so the length of the porter's queue bounds them.
-        let call_porter = || {
-            (0..bytes.div_ceil(PORTERS_TRAIN_BYTES_MAX))
-                .all(|_| self.porter.0.try_send(Arc::downgrade(self)).is_ok())
-        };
-        if (suits_porter || platform.is_served) && call_porter() {
-            platform.waiting.push_back(train.clone());
-        } else {
-            self.serve(platform);
-            self.transmit(train);
+            self.porter.takes_urgent() || is_worth_a_waking && bytes <= PORTERS_TRAIN_BYTES_MAX;
+        match (suits_porter || platform.is_served).then(|| self.porter.room(bytes)).flatten() {
+            Some(room) => {
+                let class = if train.is_urgent { Class::Urgent } else { Class::Heavy };
+                if !platform.is_served && !std::mem::replace(&mut platform.has_called[class as usize], true) {
+                    self.porter.call(class, Arc::downgrade(self));
+                }
+                platform.waiting.push_back((train.clone(), room));
+            }
+            None => {
+                self.serve(platform);
+                self.transmit(train);
+            }
         }
     }
 
-    fn platform(&self) -> MutexGuard<'_, Platform> {
-        self.platform.lock().expect("nothing panics under this lock")
+    /// For whoever has taken its call of this `class`.
+    pub fn answer(&self, class: Class) {
+        let mut platform = self.platform.lock();
+        platform.has_called[class as usize] = false;
+        self.serve(platform);
     }
 
     /// Sends the waiting trains, unless another thread does.
-    fn serve<'a>(&'a self, mut platform: MutexGuard<'a, Platform>) {
+    fn serve(&self, mut platform: MutexGuard<'_, Platform>) {
         if std::mem::replace(&mut platform.is_served, true) {
             return;
         }
-        while let Some(train) = platform.waiting.pop_front() {
-            drop(platform);
-            self.transmit(&train);
-            platform = self.platform();
+        while let Some((mut train, _room)) = platform.waiting.pop_front() {
+            MutexGuard::unlocked(&mut platform, || self.transmit(&mut train));
         }
         platform.is_served = false;
     }
 
     /// A full buffer or a closed port is one more way to lose datagrams.
-    fn transmit(&self, train: &Train) {
+    fn transmit(&self, train: &mut Train) {
+        self.sealer.seal_all(train.bytes.chunks_mut(train.stride));
         if train.bytes.len() > train.stride {
             let (destination, contents, segment_size) = (self.remote, &train.bytes[..], Some(train.stride));
             let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };

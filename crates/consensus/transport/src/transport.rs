@@ -19,7 +19,7 @@ use crate::clamp::Clamp;
 use crate::flow::Class;
 use crate::link::{OpenLink, SOCKETS};
 use crate::lull::Lull;
-use crate::outlet::Porter;
+use crate::porter::Porter;
 use crate::wan::Path;
 use crate::{Connector, Link, LinkError, Options, Refusal, Wan};
 
@@ -215,7 +215,8 @@ impl Transport {
 
     /// Sends all signals and votes, and a slice of the rest. The next poll ends when more can be sent.
     pub fn flush(&mut self) {
-        self.sending.flush(&mut self.links, self.woke);
+        self.porter.begin_turn(self.lull.is_on(self.woke));
+        self.sending.flush(&mut self.links, &self.porter, self.woke);
     }
 
     /// Judges peers by the keys of the newest epoch, and closes the links of those that were replaced.
@@ -311,6 +312,8 @@ impl Transport {
             std::thread::sleep(lull_end - now);
             now = Instant::now();
         }
+        // The next turn takes back what the porter has yet to begin.
+        let deadline = if self.porter.has_urgent() { now } else { deadline };
         match self.poll.poll(&mut self.events, self.alarm.timeout(now, deadline)?) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.woke = Instant::now(),

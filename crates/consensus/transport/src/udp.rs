@@ -13,8 +13,10 @@ use mio::{Interest, Registry, Token};
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
+use crate::envelope::{ENVELOPE_BYTES, Sealer, write_unsealed};
 use crate::flow::Class;
-use crate::outlet::{Outlet, Porter, Train};
+use crate::outlet::{Outlet, Train};
+use crate::porter::Porter;
 use crate::wan::Path;
 
 /// One read fills up to so many slots, each with the datagrams that the kernel has joined.
@@ -34,7 +36,13 @@ pub(crate) struct Udp {
 }
 
 impl Udp {
-    pub fn open(local: SocketAddr, remote: SocketAddr, path: Path, porter: Porter) -> io::Result<Self> {
+    pub fn open(
+        local: SocketAddr,
+        remote: SocketAddr,
+        path: Path,
+        sealer: Sealer,
+        porter: Porter,
+    ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(local), Type::DGRAM, None)?;
         socket.set_reuse_port(true)?;
         socket.set_recv_buffer_size(SOCKET_BYTES)?;
@@ -43,7 +51,7 @@ impl Udp {
         socket.bind(&local.into())?;
         socket.connect(&remote.into())?;
         socket.set_nonblocking(true)?;
-        let outlet = Outlet::new(socket.into(), state, remote, porter);
+        let outlet = Outlet::new(socket.into(), state, remote, sealer, porter);
         Ok(Self { outlet, path, crossing: VecDeque::new(), readable: true })
     }
 
@@ -51,20 +59,14 @@ impl Udp {
         registry.register(&mut SourceFd(&self.outlet.socket.as_raw_fd()), token, Interest::READABLE)
     }
 
-    /// `write` appends a datagram of `bytes` bytes. It leaves with the next [`Self::flush`] at the latest.
-    pub fn send(
-        &mut self,
-        now: Instant,
-        train: &mut Train,
-        class: Class,
-        bytes: usize,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) {
+    /// The datagram leaves with the next [`Self::flush`] at the latest.
+    pub fn send(&mut self, now: Instant, train: &mut Train, class: Class, number: u64, body: &[u8]) {
+        let bytes = body.len() + ENVELOPE_BYTES;
         if !self.path.is_emulated() {
-            write(self.board(train, class, bytes));
+            write_unsealed(number, body, self.board(train, class, bytes));
         } else if !self.path.loses(bytes) {
             let mut datagram = Vec::with_capacity(bytes);
-            write(&mut datagram);
+            write_unsealed(number, body, &mut datagram);
             self.crossing.push_back((now + self.path.delay(), class, datagram));
         }
     }
@@ -133,29 +135,63 @@ impl Udp {
 mod tests {
     use super::*;
 
-    fn pair() -> (Udp, std::net::UdpSocket) {
+    const SECRET: [u8; 32] = [7; 32];
+
+    fn pair_with(porter: &Porter) -> (Udp, std::net::UdpSocket) {
         let peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        peer.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         let (local, remote) = (([127, 0, 0, 1], 0).into(), peer.local_addr().unwrap());
-        (Udp::open(local, remote, Path::default(), Porter::start().unwrap()).unwrap(), peer)
+        (Udp::open(local, remote, Path::default(), Sealer::new(&SECRET), porter.clone()).unwrap(), peer)
+    }
+
+    fn pair() -> (Udp, std::net::UdpSocket) {
+        pair_with(&Porter::start().unwrap())
+    }
+
+    fn receive(peer: &std::net::UdpSocket) -> (u64, Vec<u8>) {
+        let mut datagram = [0; 2000];
+        let bytes = peer.recv(&mut datagram).unwrap();
+        let (number, body) = crate::envelope::Opener::new(&SECRET).open(&mut datagram[..bytes]).unwrap();
+        (number, body.to_vec())
     }
 
     #[test]
     fn datagrams_keep_their_order_whichever_thread_sends_them() {
-        for period in (1..=41).cycle().take(200) {
-            let ((mut udp, peer), mut train, now) = (pair(), Train::default(), Instant::now());
-            peer.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        for (period, is_busy) in (1..=41).cycle().zip([false, true].into_iter().cycle()).take(400) {
+            let (porter, mut train, now) = (Porter::start().unwrap(), Train::default(), Instant::now());
+            let (mut udp, peer) = pair_with(&porter);
             for number in 1..=40u8 {
                 let class = if number % period == 0 { Class::Urgent } else { Class::Heavy };
-                udp.send(now, &mut train, class, 100, |bytes| bytes.extend([number; 100]));
+                udp.send(now, &mut train, class, number.into(), &[number; 100]);
                 if number % 4 == 0 {
                     udp.flush(now, &mut train);
+                    porter.wake();
+                    porter.begin_turn(is_busy);
                 }
             }
             for number in 1..=40 {
-                let mut datagram = [0; 200];
-                assert_eq!((peer.recv(&mut datagram).unwrap(), datagram[0]), (100, number));
+                assert_eq!(receive(&peer), (number.into(), vec![number; 100]));
             }
         }
+    }
+
+    #[test]
+    fn a_stalled_porter_holds_up_a_vote_for_one_turn_and_keeps_a_bounded_backlog() {
+        let (porter, mut train, now) = (Porter::stalled(), Train::default(), Instant::now());
+        let (mut udp, peer) = pair_with(&porter);
+        let mut send = |class, number| {
+            udp.send(now, &mut train, class, number, &[0; 1400]);
+            udp.flush(now, &mut train);
+        };
+        porter.begin_turn(true);
+        send(Class::Heavy, 0);
+        send(Class::Urgent, 1);
+        assert!(porter.has_urgent());
+        porter.begin_turn(true);
+        assert_eq!([receive(&peer).0, receive(&peer).0], [0, 1]);
+        (2..2 + switchyard_types::link::SEALED_BYTES_MAX as u64 / 1400)
+            .for_each(|number| send(Class::Heavy, number));
+        assert_eq!(receive(&peer).0, 2);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use switchyard_application::{Application, Fetcher, Snapshot, Unreadable};
 use switchyard_types::*;
 
-use crate::{Fetched, Ledger};
+use crate::{Decided, Fetched, Ledger};
 
 impl Application for Ledger {
     type Fetched = Fetched;
@@ -27,7 +27,7 @@ impl Application for Ledger {
     }
 
     fn skim(&mut self, step: &Step, names: Fetched) -> Result<Execution, Unreadable> {
-        self.skim(step, names)
+        self.skim(step, names).map(Decided::finish)
     }
 
     fn commit(&mut self, commit: &Commit) {

@@ -129,9 +129,9 @@ impl Ledger {
         &mut self,
         Step { proposal, batches, execution }: &Step,
         names: Fetched,
-    ) -> Result<Execution, Unreadable> {
+    ) -> Result<Decided, Unreadable> {
         self.skimmed = execution.headers.last().map(|header| header.height).or(self.skimmed);
-        self.cut(proposal, batches, names, &execution.headers).map(Decided::finish)
+        self.cut(proposal, batches, names, &execution.headers)
     }
 
     fn cut(

@@ -142,6 +142,17 @@ impl AnyLedger {
         }
     }
 
+    /// The same for [`Ledger::skim`].
+    pub(crate) fn decide_again(&mut self, step: &Step, fetched: Fetched) -> Result<Decided, Unreadable> {
+        match (&mut self.0, fetched) {
+            (Stage::Old(old), Fetched::Old(names)) if step.proposal.rules() < Rules::Version3 => {
+                old.ledger.skim(step, names).map(Decided::from)
+            }
+            (Stage::Live(ledger), Fetched::Live(names)) => Ledger::skim(ledger, step, names),
+            (_, fetched) => self.decide(&step.proposal, &step.batches, fetched),
+        }
+    }
+
     /// How many accounts there are at the certified height.
     pub fn accounts(&self) -> u32 {
         match &self.0 {
@@ -263,13 +274,7 @@ impl Application for AnyLedger {
     }
 
     fn skim(&mut self, step: &Step, fetched: Fetched) -> Result<Execution, Unreadable> {
-        match (&mut self.0, fetched) {
-            (Stage::Old(old), Fetched::Old(names)) if step.proposal.rules() < Rules::Version3 => {
-                old.ledger.skim(step, names)
-            }
-            (Stage::Live(ledger), Fetched::Live(names)) => Application::skim(&mut **ledger, step, names),
-            (_, fetched) => self.execute(&step.proposal, &step.batches, fetched),
-        }
+        self.decide_again(step, fetched).map(Decided::finish)
     }
 
     fn commit(&mut self, commit: &Commit) {

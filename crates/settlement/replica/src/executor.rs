@@ -1,6 +1,7 @@
 //! Carries out the engine's ledger jobs.
 
 use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 
 use parking_lot::RwLock;
 use switchyard_application::{Application, Unreadable};
@@ -19,6 +20,8 @@ const UNSKIMMED_BLOCKS: u64 = 64;
 const SKIMMED_TRANSFERS_MAX: u32 = 100_000;
 /// A fetch takes about as long as an execution, so a few at once keep a replay fed.
 const FETCHES_AT_ONCE: usize = 3;
+/// So many steps may wait for a replay's hasher, which takes as long for one root as the skimming before it.
+const UNHASHED_STEPS_MAX: usize = 32;
 
 /// A job, with its submissions decoded if another thread has done that.
 pub struct PreparedJob(LedgerJob, Option<Prepared>);
@@ -126,12 +129,34 @@ impl Executor {
         Ok(())
     }
 
-    /// The `commits` are of one epoch. None is committed yet, so other cores can fetch for later steps while this one executes.
+    /// The `commits` are of one epoch. None is committed yet, so other cores can fetch for later steps while this one
+    /// decides, and another can hash the earlier ones.
     fn execute_again(
         &mut self,
         commits: &[Commit],
         tip: Height,
         needs_roots: bool,
+    ) -> Result<(), ReplicaError> {
+        let (to_hasher, decided) = sync_channel::<(Decided, &Step)>(UNHASHED_STEPS_MAX);
+        let (result, agrees) = std::thread::scope(|scope| {
+            let agrees = |(again, step): (Decided, &Step)| again.finish().headers == step.execution.headers;
+            let hasher = scope.spawn(move || decided.into_iter().all(agrees));
+            let result = self.decide_again(commits, tip, needs_roots, to_hasher);
+            (result, hasher.join().expect("hashing does not panic"))
+        });
+        if agrees { result } else { Err(self.divergence()) }
+    }
+
+    fn divergence(&self) -> ReplicaError {
+        ReplicaError::Diverged { after: self.ledger.read().certified().height }
+    }
+
+    fn decide_again<'a>(
+        &mut self,
+        commits: &'a [Commit],
+        tip: Height,
+        needs_roots: bool,
+        hasher: SyncSender<(Decided, &'a Step)>,
     ) -> Result<(), ReplicaError> {
         let (mut steps, mut ready) = (commits.iter().flat_map(|commit| &commit.steps), Vec::new());
         loop {
@@ -142,7 +167,8 @@ impl Executor {
                 true,
                 || {
                     ready.into_iter().try_for_each(|(step, names): (_, Result<_, Unreadable>)| {
-                        self.repeat(step, names?, tip, needs_roots)
+                        let again = self.repeat(step, names?, tip, needs_roots)?;
+                        hasher.send((again, step)).map_err(|_| self.divergence())
                     })
                 },
                 || switchyard_parallel::map(next, |(step, fetch)| (step, fetch(&step.batches))),
@@ -160,19 +186,15 @@ impl Executor {
         names: Fetched,
         tip: Height,
         needs_roots: bool,
-    ) -> Result<(), ReplicaError> {
+    ) -> Result<Decided, Unreadable> {
         let headers = &step.execution.headers;
         let is_old = headers.last().is_some_and(|last| last.height.0 + UNSKIMMED_BLOCKS <= tip.0);
-        let again = if is_old && !needs_roots && self.skimmed_transfers < SKIMMED_TRANSFERS_MAX {
+        if is_old && !needs_roots && self.skimmed_transfers < SKIMMED_TRANSFERS_MAX {
             self.skimmed_transfers += headers.iter().map(|header| header.transfers).sum::<u32>();
-            self.ledger.write().skim(step, names)?
+            self.ledger.write().decide_again(step, names)
         } else {
             self.skimmed_transfers *= u32::from(headers.is_empty());
-            self.ledger.write().execute(&step.proposal, &step.batches, names)?
-        };
-        if again.headers != *headers {
-            return Err(ReplicaError::Diverged { after: self.ledger.read().certified().height });
+            self.ledger.write().decide(&step.proposal, &step.batches, names)
         }
-        Ok(())
     }
 }

@@ -12,6 +12,7 @@ use crate::bucket::Bucket;
 use crate::fairness::Line;
 use crate::flow::Class;
 use crate::link::{DELAY_SLACK, OpenLink, Scratch};
+use crate::porter::Porter;
 
 /// All links' heavy datagrams together leave no faster than this, so that a burst for many peers does not overflow
 /// the queue of the machine's own interface.
@@ -21,6 +22,8 @@ const BURST_DATAGRAMS: u32 = 256;
 const URGENT_INTERVAL: Duration = Duration::from_micros(48);
 /// The heavy datagrams of one peer's turn.
 const TURN_DATAGRAMS: u32 = 16;
+/// The porter is woken after so many, if more follow.
+const WAKING_DATAGRAMS: u32 = 64;
 /// Heavy datagrams get as long as all else has taken since the thread woke, up to this. With a fixed slice, the busier
 /// a validator was, the less it could send.
 const HEAVY_SLICE_MAX: Duration = Duration::from_millis(5);
@@ -87,7 +90,7 @@ impl Sending {
         urgent.map(|due| due.max(self.urgent_pace.usable_at(now))).into_iter().chain(heavy).min()
     }
 
-    pub fn flush(&mut self, links: &mut Links, woke: Instant) {
+    pub fn flush(&mut self, links: &mut Links, porter: &Porter, woke: Instant) {
         let by = Instant::now() + DELAY_SLACK;
         for (_, peer) in self.timers.iter().take_while(|(due, _)| *due <= by) {
             self.urgent.join(*peer);
@@ -104,6 +107,8 @@ impl Sending {
                 link.write(now, Class::Urgent, &mut sending.scratch).map(|()| count)
             });
         }
+        porter.wake();
+        let mut unannounced = 0;
         let within = |end: Instant| Some(Instant::now()).filter(|now| *now < end);
         let end = Instant::now() + woke.elapsed().clamp(SLICE, HEAVY_SLICE_MAX);
         while within(end).is_some_and(|now| !self.pace.is_empty(now))
@@ -112,9 +117,15 @@ impl Sending {
             self.take_turn(links, peer, |sending, link, now| {
                 let count = link.send_datagrams(now, Class::Heavy, TURN_DATAGRAMS, &mut sending.scratch);
                 sending.pace.spend(now, count * DATAGRAM_INTERVAL);
+                unannounced += count;
                 Ok(count)
             });
+            if unannounced >= WAKING_DATAGRAMS {
+                porter.wake();
+                unannounced = 0;
+            }
         }
+        porter.wake();
         let end = Instant::now() + SLICE;
         while within(end).is_some()
             && let Some(peer) = self.bulk.next()
