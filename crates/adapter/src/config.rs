@@ -1,5 +1,6 @@
 //! The file `adapter.toml`, which an adapter on a test network can do without.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -28,6 +29,7 @@ pub struct Config {
     pub keys: Vec<KeyEntry>,
     pub tls: Option<TlsEntry>,
     pub callers: Vec<CallerEntry>,
+    pub floors: Vec<FloorEntry>,
 }
 
 #[derive(Deserialize)]
@@ -50,6 +52,34 @@ pub struct TlsEntry {
 pub struct CallerEntry {
     pub token_file: PathBuf,
     pub accounts: String,
+    /// For the log and the metrics. By default it is the name of the token's file, without its ending.
+    pub name: Option<String>,
+    #[serde(default)]
+    pub role: Role,
+    /// The largest payment in each currency that the caller may pay.
+    pub amount_max: Option<BTreeMap<String, String>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Reader,
+    #[default]
+    Payer,
+    /// A reader that may also promote the adapter.
+    Operator,
+    /// A payer that may also issue and redeem.
+    Issuer,
+    /// Any program on the machine of an adapter that lists no callers.
+    #[serde(skip)]
+    Local,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FloorEntry {
+    pub account: AccountId,
+    pub amount: String,
 }
 
 impl Default for Config {
@@ -63,6 +93,7 @@ impl Default for Config {
             keys: Vec::new(),
             tls: None,
             callers: Vec::new(),
+            floors: Vec::new(),
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::problem::{Kind, Result, require};
 const SCALE: u32 = EXPONENT_MAX as u32;
 
 /// An amount in no particular currency, in units of the smallest that a currency can have.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Decimal(pub u128);
 
 impl Decimal {
@@ -23,6 +23,11 @@ impl Decimal {
         require!(fraction.len() <= SCALE as usize, TooManyDecimals, "no currency has so many decimals");
         let units = format!("{whole}{fraction:0<width$}", width = SCALE as usize).parse();
         units.map(Self).map_err(|_| Kind::BadAmount.because("the amount is too large"))
+    }
+
+    pub fn approximately(self) -> f64 {
+        let one = 10u128.pow(SCALE);
+        (self.0 / one) as f64 + (self.0 % one) as f64 / one as f64
     }
 }
 
@@ -50,6 +55,10 @@ impl Unit {
 
     pub fn code(&self) -> &str {
         str::from_utf8(&self.code).expect("it was a whole string")
+    }
+
+    pub fn decimal(self, amount: u64) -> Decimal {
+        Decimal(u128::from(amount) * 10u128.pow(SCALE - u32::from(self.exponent)))
     }
 
     pub fn minor_units(self, amount: Decimal) -> Result<u64> {

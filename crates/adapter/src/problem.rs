@@ -46,6 +46,7 @@ kinds! {
     WrongCurrency = 400 "wrong_currency" "AM03",
     Unauthenticated = 401 "unauthenticated" "AG01",
     Forbidden = 403 "forbidden" "AG01",
+    OverLimit = 403 "over_limit" "AM02",
     NotFound = 404 "not_found" "NOOR",
     Conflict = 409 "conflict" "AM05",
     GivenUp = 409 "given_up" "NARR",
@@ -58,6 +59,7 @@ kinds! {
     Unavailable = 503 "unavailable" "NARR",
     Paused = 503 "paused" "NARR",
     Superseded = 503 "superseded" "NARR",
+    Standby = 503 "standby" "NARR",
     HistoryMissing = 503 "history_missing" "NARR",
     WrongKey = 503 "wrong_key" "NARR",
     Device = 503 "device" "NARR",
@@ -67,6 +69,11 @@ kinds! {
 impl Kind {
     pub fn because(self, message: impl Display) -> Problem {
         Problem { kind: self, message: message.to_string(), kept: None }
+    }
+
+    /// Whether the adapter leaves the keys to another until it is promoted.
+    pub fn is_passive(self) -> bool {
+        matches!(self, Self::Superseded | Self::Standby)
     }
 
     /// Whether the request itself is at fault. Any other problem leaves open whether a payment has been made.

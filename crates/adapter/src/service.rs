@@ -1,6 +1,5 @@
 //! The adapter's parts, and its start.
 
-use std::convert::Infallible;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -11,6 +10,7 @@ use parking_lot::Mutex;
 use switchyard_client::{Client, FileError};
 use switchyard_types::ValidatorId;
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use crate::accounts::Accounts;
 use crate::books::awaited::Awaited;
@@ -23,8 +23,10 @@ use crate::books::stretch::Archive;
 use crate::caller::Callers;
 use crate::config::Config;
 use crate::database;
-use crate::http::Server;
+use crate::http::{Certificate, Rooms, STOP_WAIT_MAX, Server, Shutdown};
 use crate::iso::Iso;
+use crate::monitor::Monitor;
+use crate::monitor::floors::Floors;
 use crate::paying::answers::Answers;
 use crate::paying::claims::Claims;
 use crate::paying::contest::Raises;
@@ -34,15 +36,22 @@ use crate::paying::sender::Sender;
 use crate::paying::tenure::Phase;
 use crate::problem::{Kind, Result};
 
+/// For the databases, of which each thread may read each, and for the runtime.
+const OWN_FILES: usize = 192;
+/// A client may have so many connections to each validator, and a courier to each bank.
+const FILES_PER_PEER: usize = 3;
+
 pub struct Options {
     pub member: ValidatorId,
     pub folder: PathBuf,
     pub listen: SocketAddr,
+    /// Where to serve metrics and probes.
+    pub listen_http: Option<SocketAddr>,
+    /// It raises no fence until it is promoted.
+    pub is_standby: bool,
     /// How long a request waits for its result.
     pub timeout: Duration,
     pub archive: Option<Arc<dyn Archive>>,
-    /// Takes a line for the operator whenever the adapter starts or stops paying.
-    pub log: fn(&str),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,12 +91,16 @@ pub(crate) struct Adapter {
     pub answers: Answers,
     pub awaited: Awaited,
     pub iso: Iso,
+    pub certificate: Option<Arc<Certificate>>,
+    pub monitor: Monitor,
+    pub shutdown: Shutdown,
 }
 
 /// An adapter that holds its folder and its port.
 pub struct Service {
     adapter: Arc<Adapter>,
     server: Server,
+    pages: Option<Server>,
     writer: IndexWriter,
     _lock: File,
 }
@@ -101,7 +114,10 @@ impl Service {
         let config = Config::load(&options.folder, options.listen)?;
         let client = client.starting_at(options.member).map_err(|error| config.error(error))?;
         let (data, lock) = database::lock_folder(&options.folder)?;
-        let server = Server::bind(options.listen, &config).await?;
+        let certificate = config.tls.as_ref().map(|files| Certificate::load(&config, files));
+        let certificate = certificate.transpose()?.map(Arc::new);
+        let server = Server::bind(options.listen, certificate.clone())?;
+        let pages = options.listen_http.map(|address| Server::bind(address, None)).transpose()?;
         let (index, writer) = Index::open(&data, client.network_id(), options.member, config.keeping())?;
         let adapter = Adapter {
             callers: Callers::load(&config)?,
@@ -115,33 +131,65 @@ impl Service {
             reported_gaps: Mutex::default(),
             archive_failure: Mutex::default(),
             readiness: Readiness::default(),
-            phase: watch::Sender::new(Phase::Starting),
+            phase: watch::Sender::new(if options.is_standby {
+                Phase::standing_by()
+            } else {
+                Phase::Starting
+            }),
             raises: Raises::default(),
             claims: Claims::default(),
             sender: Sender::open(&data, client.clone())?,
             answers: Answers::default(),
             awaited: Awaited::default(),
-            iso: Iso::open(&config, &data, client.network().genesis.test.is_some(), options.log)?,
+            iso: Iso::open(&config, &data, client.network().genesis.test.is_some())?,
+            monitor: Monitor::new(Floors::load(&config)?),
+            shutdown: Shutdown::default(),
+            certificate,
             index,
             options,
             config,
             client,
         };
-        Ok(Self { adapter: Arc::new(adapter), server, writer, _lock: lock })
+        Ok(Self { adapter: Arc::new(adapter), server, pages, writer, _lock: lock })
     }
 
     pub fn url(&self) -> String {
         self.server.url()
     }
 
-    pub async fn run(self) -> Infallible {
-        let (adapter, follower) = (self.adapter, self.writer);
-        tokio::select! {
-            ended = tokio::spawn(adapter.clone().follow(follower)) => ended.expect("the follower has panicked"),
-            never = adapter.keep_tenure() => never,
-            never = adapter.clone().keep_inbox_whole() => never,
-            never = self.server.serve(crate::http::router(adapter.clone())) => never,
+    pub fn http_url(&self) -> Option<String> {
+        self.pages.as_ref().map(Server::url)
+    }
+
+    /// Once `stop` has come, it answers its open requests and returns.
+    pub async fn run(self, stop: impl Future<Output = ()>) {
+        let (adapter, follower, rooms) = (self.adapter, self.writer, Rooms::default());
+        let peers = adapter.client.committee().size() + adapter.iso.failed_calls().count();
+        let (own_files, router) = (OWN_FILES + FILES_PER_PEER * peers, crate::http::router(adapter.clone()));
+        if let Some(pages) = self.pages {
+            let router = crate::monitor::router(adapter.clone());
+            tokio::spawn(pages.serve(router, rooms.clone(), own_files, Shutdown::default()));
         }
+        if let Some(certificate) = adapter.certificate.clone() {
+            tokio::spawn(async move { certificate.keep_current().await });
+        }
+        let run_out = async {
+            stop.await;
+            tracing::info!("stopping once the open requests have their answers");
+            adapter.shutdown.begin();
+            sleep(STOP_WAIT_MAX).await;
+        };
+        tokio::select! {
+            ended = tokio::spawn(adapter.clone().follow(follower)) => match ended.expect("the follower has panicked") {},
+            never = adapter.keep_tenure() => match never {},
+            never = adapter.clone().keep_inbox_whole() => match never {},
+            never = adapter.clone().take_commands() => match never {},
+            never = adapter.keep_watching_floors() => match never {},
+            never = adapter.monitor.keep_reporting() => match never {},
+            () = self.server.serve(router, rooms, own_files, adapter.shutdown.clone()) => {}
+            () = run_out => {}
+        }
+        adapter.monitor.flush();
     }
 }
 

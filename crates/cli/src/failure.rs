@@ -99,6 +99,12 @@ pub struct Failure {
     is_logged: bool,
 }
 
+impl Display for Failure {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.message.fmt(out)
+    }
+}
+
 impl Failure {
     pub fn new(exit: Exit, code: &'static str, message: impl Display) -> Self {
         Self { exit, code, message: message.to_string(), fields: Map::new(), is_logged: false }

@@ -44,6 +44,7 @@ const EXIT_STATUSES: &str = "Exit status: 0 done; 1 refused or wrong; 2 bad usag
 
 fn main() -> ExitCode {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    signals::obey_as_first_process();
     output::survive_file_size_limit();
     switchyard_node::allow_many_files();
     let cli = match Cli::try_parse() {

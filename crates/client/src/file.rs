@@ -39,7 +39,7 @@ pub enum Placement {
     ReplaceSecret,
 }
 
-/// A file that is being written. It appears whole or not at all.
+/// A file that is being written. It appears whole or not at all, unless it is mounted by itself.
 pub struct Draft {
     path: PathBuf,
     placement: Placement,
@@ -65,7 +65,14 @@ impl Draft {
     pub fn finish(self) -> io::Result<()> {
         self.file.as_file().sync_all()?;
         match self.placement {
-            Placement::Replace | Placement::ReplaceSecret => self.file.persist(&self.path)?,
+            Placement::Replace | Placement::ReplaceSecret => match self.file.persist(&self.path) {
+                // Nothing can take the place of a file that is mounted into a container, so that is written over.
+                Err(failed) if failed.error.kind() == io::ErrorKind::ResourceBusy => {
+                    let (mut draft, mut mounted) = (failed.file.reopen()?, File::create(&self.path)?);
+                    return io::copy(&mut draft, &mut mounted).and_then(|_| mounted.sync_all());
+                }
+                placed => placed?,
+            },
             Placement::New | Placement::Secret => self.file.persist_noclobber(&self.path)?,
         };
         sync_folder_of(&self.path)

@@ -3,7 +3,7 @@
 //! A validator keeps about 280 open files for itself, and four more for each member. Connections to its API and HTTP ports
 //! share what its hard limit leaves. It does not start if that is fewer than 32.
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use switchyard_server::files::{allow_many_files, files_max};
 use switchyard_transport::Connector;
 use switchyard_types::Committee;
 
@@ -27,7 +27,7 @@ pub(crate) struct Connections {
 impl Connections {
     pub fn allowed(committee: Committee) -> Result<Self, NodeError> {
         allow_many_files();
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize;
+        let limit = files_max();
         let reserved = OWN_FILES + Connector::sockets_max(committee);
         let spare = limit.saturating_sub(reserved);
         if spare < CONNECTIONS_MIN {
@@ -36,14 +36,5 @@ impl Connections {
         let spare = spare - (spare - CONNECTIONS_MIN) / PARTS_PER_NEWCOMERS;
         let http = spare / PARTS_PER_HTTP;
         Ok(Self { api: spare - http, http })
-    }
-}
-
-/// The usual soft limit of 1,024 is less than a large network takes: three for each peer of a validator, and one
-/// for each validator that a client asks.
-pub fn allow_many_files() {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::debug!(%error, "cannot raise the limit on open files");
     }
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions, TryLockError};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
 use switchyard_client::{FileError, Network};
 use switchyard_gateway::Tls;
 use switchyard_replica::{Disks, MARK_FILE};
@@ -88,9 +89,17 @@ impl Drop for Tenancy {
 }
 
 fn lock(path: &Path) -> Result<File, NodeError> {
-    let file = File::open(path).map_err(NodeError::file("take a lock", path))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
+    let lock = |is_writable| {
+        let file = File::options().read(true).write(is_writable).open(path).map_err(TryLockError::Error)?;
+        file.try_lock().map(|()| file)
+    };
+    // NFS locks only a file that is open for writing, and a mounted secret cannot be opened so.
+    let is_nfs = |cause: &std::io::Error| Errno::from_io_error(cause) == Some(Errno::BADF);
+    match lock(false).or_else(|error| match error {
+        TryLockError::Error(cause) if is_nfs(&cause) => lock(true),
+        error => Err(error),
+    }) {
+        Ok(file) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(NodeError::InUse { path: path.into() }),
         Err(TryLockError::Error(cause)) => Err(NodeError::file("take a lock", path)(cause)),
     }

@@ -5,6 +5,7 @@ pub mod allocations;
 mod health;
 mod http;
 mod metrics;
+mod outcomes;
 mod progress;
 mod recorder;
 
@@ -20,20 +21,16 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use serde::Serialize;
 use switchyard_engine::EngineStatus;
 use switchyard_gateway::{ApiFigures, NodeStatus};
+use switchyard_server::log::{Level, Log};
+pub(crate) use switchyard_server::metrics::resident_bytes;
 use switchyard_types::*;
-use tracing::Level;
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use self::allocations::Allocations;
 pub use self::http::serve;
-pub(crate) use self::metrics::resident_bytes;
+use self::outcomes::Outcomes;
 pub use self::progress::Progress;
 pub use self::recorder::Recorder;
-use crate::{Config, LogLevel};
-
-/// Beyond this, lines are dropped rather than make a thread wait for a slow disk.
-const LOG_LINES_MAX: usize = 4_096;
-const LAST_LINES_WAIT_MAX: Duration = Duration::from_secs(1);
+use crate::{Config, LogLevel, NodeError};
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -175,6 +172,7 @@ pub struct Monitor {
     is_import_pending: Mutex<bool>,
     pub archive: Mutex<ArchiveState>,
     pub api: Arc<ApiFigures>,
+    pub outcomes: Outcomes,
     /// An observer has this in place of snapshots.
     observer: Option<Arc<Progress>>,
 }
@@ -201,6 +199,7 @@ impl Monitor {
                 ..Default::default()
             }),
             api: Arc::default(),
+            outcomes: Outcomes::default(),
             observer: None,
         }
     }
@@ -259,29 +258,15 @@ impl Monitor {
     }
 }
 
-/// Dropping it writes the last lines, unless nobody reads them.
-pub struct Log(Option<WorkerGuard>);
-
-impl Drop for Log {
-    fn drop(&mut self) {
-        // The guard complains on standard output if its queue is full, and that may be blocked as well.
-        let (guard, (running, ended)) = (self.0.take(), std::sync::mpsc::channel::<()>());
-        std::thread::Builder::new().spawn(move || drop((guard, running))).ok();
-        ended.recv_timeout(LAST_LINES_WAIT_MAX).ok();
-    }
-}
-
-/// One JSON object a line, on standard error.
-pub fn start_logging(level: LogLevel) -> Log {
-    let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_MAX).thread_name("logger");
-    let (writer, guard) = queue.finish(std::io::stderr());
-    let level = match level {
+/// Runs a validator or an observer with its log, whose last line says how it has ended, however early that is.
+pub fn logged(
+    config: Result<Config, NodeError>,
+    run: impl FnOnce(Config) -> Result<(), NodeError>,
+) -> Result<(), NodeError> {
+    let log = Log::start(match config.as_ref().map(|config| config.log_level).unwrap_or_default() {
         LogLevel::Warn => Level::WARN,
         LogLevel::Info => Level::INFO,
         LogLevel::Debug => Level::DEBUG,
-    };
-    let subscriber = tracing_subscriber::fmt().json().flatten_event(true).with_max_level(level);
-    // A program that embeds the validator may have set its own.
-    subscriber.with_writer(writer).try_init().ok();
-    Log(Some(guard))
+    });
+    log.close(config.and_then(run))
 }

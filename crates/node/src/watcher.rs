@@ -8,7 +8,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use sd_notify::NotifyState;
 use switchyard_engine::budget::Budget;
 use switchyard_gateway::Tls;
 use switchyard_replica::{AnyLedger, History, Reader};
@@ -182,7 +181,7 @@ impl Live {
                 roster,
             });
             if !monitor.health().hung {
-                sd_notify::notify(&[NotifyState::Ready, NotifyState::Watchdog]).ok();
+                switchyard_server::report_life();
             }
         };
         look();

@@ -70,7 +70,7 @@ impl Adapter {
                 if std::mem::replace(&mut reported, failure) != failure
                     && problem.kind != Kind::HistoryMissing
                 {
-                    (self.options.log)(&format!("cannot follow the chain: {problem}"));
+                    tracing::warn!("cannot follow the chain: {problem}");
                 }
                 self.progress.send_replace(match problem.kind {
                     Kind::Database | Kind::HistoryMissing => Progress::Stuck(problem),
@@ -119,6 +119,7 @@ impl Adapter {
             self.raises.note(&blocks);
             block_in_place(|| writer.lock().extend(&blocks)).map_err(Stop::Own)?;
             self.awaited.announce(&blocks);
+            self.count_outcomes(&blocks);
             if let Some(newest) = blocks.iter().rev().find_map(|block| block.rows.first()) {
                 self.coverage
                     .send_modify(|coverage| coverage.block_time = coverage.block_time.max(newest.time));

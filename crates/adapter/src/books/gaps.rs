@@ -152,7 +152,10 @@ impl Adapter {
             ))
         });
         if std::mem::replace(&mut *self.reported_gaps.lock(), open.clone()) != open {
-            (self.options.log)(problem.as_ref().map_or("no gap is left open", |problem| &problem.message));
+            match &problem {
+                Some(problem) => tracing::error!("{problem}"),
+                None => tracing::info!("no gap is left open"),
+            }
         }
         Ok(problem)
     }

@@ -52,9 +52,7 @@ impl Adapter {
         let tip = self.index.span()?.tip.height;
         let last = self.losses().last().map_or(Height(0), |(loss, _)| tip.min(Height(loss.0 - 1)));
         if last > Height(0) {
-            (self.options.log)(&format!(
-                "the index may hold undone blocks, so blocks 1 to {last} are read again"
-            ));
+            tracing::warn!("the index may hold undone blocks, so blocks 1 to {last} are read again");
             self.coverage.send_replace(Coverage::NONE);
         }
         let epochs = self.client.epochs();
@@ -109,7 +107,7 @@ impl Adapter {
         }
         let is_sure = self.can_judge(kept).await?;
         let loss = self.losses().into_iter().find(|(height, _)| *height > kept).map(|(_, loss)| loss);
-        (self.options.log)(&format!("a recovery has undone the blocks after block {kept}"));
+        tracing::warn!("a recovery has undone the blocks after block {kept}");
         block_in_place(|| writer.lock().go_back(kept, &bookmark, loss, is_sure))
     }
 }

@@ -225,7 +225,7 @@ impl Adapter {
                 && let Keys::Reading(Some(unread)) = self.coverage.borrow().keys
             {
                 let failure = read.as_ref().err().map(|problem| format!(": {problem}")).unwrap_or_default();
-                (self.options.log)(&format!("still to read the keys of {unread}{failure}"));
+                tracing::info!("still to read the keys of {unread}{failure}");
                 reported = Instant::now();
             }
             sleep(read.unwrap_or(RETRY_PAUSE)).await;

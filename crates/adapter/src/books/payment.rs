@@ -45,20 +45,28 @@ impl From<HoldState> for State {
     }
 }
 
-impl Payment {
-    pub fn state(&self) -> State {
-        let reason = match self.first.outcome {
-            Outcome::Settled => return State::Settled { amount: self.first.line.transfer.amount },
-            Outcome::Held => {
-                return self.end.as_ref().and_then(Booked::hold_end).map_or(State::Held, State::from);
-            }
+impl State {
+    /// Of a line for this `amount`, by its `outcome` alone.
+    pub fn of(outcome: Outcome, amount: u64) -> Self {
+        let reason = match outcome {
+            Outcome::Settled => return Self::Settled { amount },
+            Outcome::Held => return Self::Held,
             Outcome::InsufficientFunds => b"AM04",
             Outcome::UnknownAccount => b"AC03",
             Outcome::Frozen => b"AC06",
             Outcome::WrongCurrency => b"AM03",
             _ => b"MS03",
         };
-        State::Rejected { cause: self.first.outcome.name(), reason: *reason }
+        Self::Rejected { cause: outcome.name(), reason: *reason }
+    }
+}
+
+impl Payment {
+    pub fn state(&self) -> State {
+        match State::of(self.first.outcome, self.first.line.transfer.amount) {
+            State::Held => self.end.as_ref().and_then(Booked::hold_end).map_or(State::Held, State::from),
+            state => state,
+        }
     }
 
     pub fn is_rejected(&self) -> bool {

@@ -93,7 +93,7 @@ impl Adapter {
                 if after.next() == last
                     && self.archive_failure.lock().replace(reason.clone()).as_ref() != Some(&reason)
                 {
-                    (self.options.log)(&format!("the archive does not give block {last}: {reason}"));
+                    tracing::warn!("the archive does not give block {last}: {reason}");
                 }
                 return Ok(None);
             }

@@ -35,7 +35,7 @@ struct Seen {
 
 impl Custody {
     pub fn take(path: &Path) -> io::Result<Self> {
-        let watch = Watch::begin(&["db", "db-wal", "db-shm"].map(|ending| path.with_extension(ending)))?;
+        let watch = Watch::begin(path)?;
         Ok(Self { path: path.into(), left: RwLock::new(Left { files: see(path), is_writing: false }), watch })
     }
 
@@ -70,7 +70,7 @@ impl Custody {
 
 fn replaced(path: &Path) -> rusqlite::Error {
     let advice = format!(
-        "another program has opened {} for writing or has removed it while the adapter ran, so restart the adapter",
+        "another program has written or removed {} while the adapter ran, so restart the adapter",
         path.display()
     );
     rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_READONLY_DBMOVED), Some(advice))

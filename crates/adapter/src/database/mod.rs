@@ -1,6 +1,7 @@
 //! What the adapter's SQLite files share. Each has one writer, so that a slow commit of one holds up no other.
 
 mod ages;
+mod alias;
 mod custody;
 mod seal;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction};
 use switchyard_client::FileError;
 
 pub use self::ages::Ages;
+use self::alias::Alias;
 use self::custody::Custody;
 pub use self::writer::Writer;
 
@@ -51,10 +53,11 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
 /// Opens the file's one writer with these `settings`, and runs the statements that make its empty `tables`. It reads the whole
 /// file first, since nothing but the contents tells an image of a running disk from the disk itself.
 pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileError> {
-    // The kernel may close a killed adapter's mapping of this file only after its successor has begun to watch it. SQLite makes
-    // it again from the log.
-    std::fs::remove_file(path.with_extension("db-shm")).ok();
-    let mut connection = Connection::open(path).map_err(damaged(path))?;
+    let failed = |error| {
+        FileError::new(path, format!("cannot open it under a second name, which is a hard link: {error}"))
+    };
+    let alias = Alias::make(path).map_err(failed)?;
+    let mut connection = Connection::open(alias.path()).map_err(damaged(path))?;
     // Closing would otherwise write a log that has been refused into a file that may be good.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(damaged(path))?;
     connection.execute_batch(settings).map_err(damaged(path))?;
@@ -66,6 +69,7 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileE
     // The first read makes the log's files.
     let begin = "PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY; SELECT count(*) FROM sqlite_schema";
     connection.execute_batch(begin).map_err(damaged(path))?;
+    alias.publish().map_err(failed)?;
     let custody = Custody::take(path).map_err(|error| {
         FileError::new(path, format!("cannot watch it: {error}. Raise the limits in /proc/sys/fs/inotify"))
     })?;

@@ -145,3 +145,32 @@ fn a_copy_over_the_files_during_a_commit_is_noticed() {
         );
     }
 }
+
+/// SQLite opens a log for writing even to read it, and so does this.
+#[test]
+fn a_program_that_opens_the_files_and_writes_nothing_disturbs_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("own.db");
+    let mut database = open_small(&path).unwrap();
+    let open_all =
+        || alias::ENDINGS.map(|end| fs::File::options().write(true).open(path.with_extension(end)).unwrap());
+    database.write(|transaction| transaction.execute_batch(COMMITS[0]).map(|()| drop(open_all()))).unwrap();
+    database.write(|transaction| transaction.execute_batch(COMMITS[3])).unwrap();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 3);
+}
+
+#[test]
+fn a_write_during_a_commit_is_noticed_in_each_file_although_that_stays_open() {
+    for end in alias::ENDINGS {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("own.db");
+        let mut database = open_small(&path).unwrap();
+        let (file, path) = (
+            fs::File::options().write(true).open(path.with_extension(end)).unwrap(),
+            path.with_extension(end),
+        );
+        let first = [fs::read(path).unwrap()[0]];
+        let written = database.write(|_| Ok(std::os::unix::fs::FileExt::write_at(&file, &first, 0).unwrap()));
+        assert!(written.expect_err(end).to_string().contains("while the adapter ran"));
+    }
+}

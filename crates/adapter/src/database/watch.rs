@@ -1,82 +1,95 @@
-//! Hears from the kernel when a file that was open for writing is closed. The adapter closes none of its own while it uses
-//! them, so that was somebody else.
+//! Hears from the kernel when a database's file is written or moved under its real name. The adapter's own writer uses an
+//! [alias](super::alias), so that was somebody else.
 
+use std::ffi::OsString;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
-use foldhash::HashMap;
 use parking_lot::RwLock;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::{Errno, ioctl_fionread};
+
+use super::alias::ENDINGS;
 
 /// A user may have only 128 queues by default, so the process shares one.
 static QUEUE: RwLock<Option<Queue>> = RwLock::new(None);
 
 struct Queue {
     events: OwnedFd,
-    /// Whether anything has been heard of each watched file.
-    heard: HashMap<i32, bool>,
+    watched: Vec<Weak<Watched>>,
+}
+
+struct Watched {
+    folder: i32,
+    names: [OsString; 3],
+    has_heard: AtomicBool,
 }
 
 impl Queue {
-    fn read_events(&mut self) {
+    fn read_events(&self) {
         let mut buffer = [MaybeUninit::uninit(); 1024];
         let mut reader = inotify::Reader::new(&self.events, &mut buffer);
         loop {
             match reader.next() {
                 Err(Errno::AGAIN) => return,
-                Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => {
-                    self.heard.entry(event.wd()).and_modify(|heard| *heard = true);
-                }
-                _ => return self.heard.values_mut().for_each(|heard| *heard = true),
+                // An event without a name concerns the whole folder.
+                Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => self.tell(|its| {
+                    let is_its =
+                        |name: &std::ffi::CStr| its.names.iter().any(|own| own.as_bytes() == name.to_bytes());
+                    its.folder == event.wd() && event.file_name().is_none_or(is_its)
+                }),
+                _ => return self.tell(|_| true),
             }
         }
     }
+
+    fn tell(&self, is_concerned: impl Fn(&Watched) -> bool) {
+        let concerned = self.watched.iter().filter_map(Weak::upgrade).filter(|its| is_concerned(its));
+        concerned.for_each(|its| its.has_heard.store(true, Ordering::SeqCst));
+    }
 }
 
-pub struct Watch(Vec<i32>);
+pub struct Watch(Arc<Watched>);
 
 impl Watch {
-    pub fn begin(files: &[PathBuf]) -> io::Result<Self> {
-        let mut watch = Self(Vec::new());
-        for file in files {
-            let queue = &mut *QUEUE.write();
-            let Queue { events, heard } = match queue {
-                Some(queue) => queue,
-                None => queue.insert(Queue {
-                    events: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
-                    heard: HashMap::default(),
-                }),
-            };
-            let number = inotify::add_watch(&*events, file, WatchFlags::CLOSE_WRITE | WatchFlags::MOVE_SELF)?;
-            heard.insert(number, false);
-            watch.0.push(number);
-        }
-        Ok(watch)
+    pub fn begin(database: &Path) -> io::Result<Self> {
+        let queue = &mut *QUEUE.write();
+        let queue = match queue {
+            Some(queue) => queue,
+            None => queue.insert(Queue {
+                events: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
+                watched: Vec::new(),
+            }),
+        };
+        // Another database may have had the folder watched while these files got their names.
+        queue.read_events();
+        let events = WatchFlags::MODIFY | WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::MOVE_SELF;
+        let watched = Arc::new(Watched {
+            folder: inotify::add_watch(
+                &queue.events,
+                database.parent().expect("a database is in a folder"),
+                events,
+            )?,
+            names: ENDINGS
+                .map(|ending| database.with_extension(ending).file_name().unwrap_or_default().into()),
+            has_heard: false.into(),
+        });
+        queue.watched.retain(|its| its.strong_count() > 0);
+        queue.watched.push(Arc::downgrade(&watched));
+        Ok(Self(watched))
     }
 
-    /// It counts every close that has returned before this call.
+    /// It counts every write that has returned before this call.
     pub fn has_heard(&self) -> bool {
-        let has_heard = |queue: &Queue| self.0.iter().any(|number| queue.heard.get(number) != Some(&false));
-        if let Some(queue) = QUEUE.read().as_ref().filter(|queue| ioctl_fionread(&queue.events) == Ok(0)) {
-            return has_heard(queue);
+        let is_quiet = QUEUE.read().as_ref().is_some_and(|queue| ioctl_fionread(&queue.events) == Ok(0));
+        if !is_quiet {
+            QUEUE.write().iter().for_each(Queue::read_events);
         }
-        QUEUE.write().as_mut().is_none_or(|queue| {
-            queue.read_events();
-            has_heard(queue)
-        })
-    }
-}
-
-impl Drop for Watch {
-    fn drop(&mut self) {
-        if let Some(Queue { events, heard }) = &mut *QUEUE.write() {
-            for number in &self.0 {
-                heard.remove(number);
-                inotify::remove_watch(&*events, *number).ok();
-            }
-        }
+        self.0.has_heard.load(Ordering::SeqCst)
     }
 }

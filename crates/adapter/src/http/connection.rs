@@ -1,10 +1,11 @@
 //! One connection and its requests: what they are charged, and whether anybody still waits for an answer.
 
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::room::{Holder, Place};
+use crate::caller::STRANGER;
 
 /// A request's task and its state, apart from its head and its bodies.
 const REQUEST_BYTES: usize = 6 << 10;
@@ -21,22 +23,27 @@ const STREAM_BYTES: usize = 2 << 10;
 
 pub struct Connection {
     pub place: Place,
+    address: IpAddr,
     socket: Mutex<Option<TcpStream>>,
+    /// The socket, once the server has said its last.
+    shut: Mutex<Option<TcpStream>>,
     is_callers: AtomicBool,
     requests: AtomicUsize,
     most_requests: AtomicUsize,
 }
 
 impl Connection {
-    pub fn open(socket: TcpStream, place: Place) -> (Arc<Self>, Wire) {
+    pub fn open(socket: TcpStream, address: IpAddr, place: Place) -> (Arc<Self>, Wire) {
         let connection = Arc::new(Self {
             place,
+            address,
             socket: Mutex::new(Some(socket)),
+            shut: Mutex::default(),
             is_callers: false.into(),
             requests: 0.into(),
             most_requests: 0.into(),
         });
-        (connection.clone(), Wire { connection, has_read: false, is_backed_up: false })
+        (connection.clone(), Wire { connection, has_read: false, is_backed_up: false, is_shut: false })
     }
 
     pub fn begin(self: &Arc<Self>, head_bytes: usize) -> Arc<Visit> {
@@ -44,9 +51,23 @@ impl Connection {
         if self.most_requests.fetch_max(open, Relaxed) < open {
             self.place.change(STREAM_BYTES as isize);
         }
-        let visit = Visit { connection: self.clone(), bytes: 0.into(), is_cancelled: false.into() };
+        let visit = Visit {
+            connection: self.clone(),
+            bytes: 0.into(),
+            is_cancelled: false.into(),
+            caller: OnceLock::new(),
+        };
         visit.charge(REQUEST_BYTES + head_bytes);
         visit.into()
+    }
+
+    /// Throws away what the other end still sends, until that closes too. Closing with bytes unread would reset the connection,
+    /// and a caller that reads only after it has sent a refused body would lose the answer.
+    pub async fn linger(&self) {
+        let socket = self.shut.lock().take();
+        if let Some(mut socket) = socket {
+            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.ok();
+        }
     }
 
     /// The system knows that the other end has closed even while bytes from before are unread.
@@ -62,6 +83,7 @@ pub struct Visit {
     connection: Arc<Connection>,
     bytes: AtomicUsize,
     is_cancelled: AtomicBool,
+    caller: OnceLock<&'static str>,
 }
 
 impl Visit {
@@ -71,10 +93,19 @@ impl Visit {
     }
 
     /// A connection belongs to the first caller that uses it.
-    pub fn is_from(&self, caller: Holder) {
+    pub fn is_from(&self, caller: Holder, name: &'static str) {
+        self.caller.get_or_init(|| name);
         if !self.connection.is_callers.swap(true, Relaxed) {
             self.connection.place.hand_to(caller);
         }
+    }
+
+    pub fn caller(&self) -> &'static str {
+        self.caller.get().unwrap_or(&STRANGER)
+    }
+
+    pub fn address(&self) -> IpAddr {
+        self.connection.address
     }
 
     pub fn is_evicted(&self) -> bool {
@@ -112,6 +143,7 @@ pub struct Wire {
     connection: Arc<Connection>,
     has_read: bool,
     is_backed_up: bool,
+    is_shut: bool,
 }
 
 impl Wire {
@@ -122,7 +154,7 @@ impl Wire {
 
 impl Drop for Wire {
     fn drop(&mut self) {
-        self.connection.socket.lock().take();
+        *self.connection.shut.lock() = self.connection.socket.lock().take().filter(|_| self.is_shut);
     }
 }
 
@@ -173,7 +205,8 @@ impl AsyncWrite for Wire {
         self.with_socket(|socket| socket.poll_flush(context))
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.is_shut = true;
         self.with_socket(|socket| socket.poll_shutdown(context))
     }
 }

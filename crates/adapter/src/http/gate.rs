@@ -34,7 +34,7 @@ impl FromRequestParts<Arc<Adapter>> for Caller {
             }
         };
         let visit = request.extensions.get::<Arc<Visit>>().expect("the server has added it");
-        visit.is_from(Holder::Caller(token));
+        visit.is_from(Holder::Caller(token), caller.name());
         Ok(caller.during(visit.clone()))
     }
 }

@@ -68,7 +68,7 @@ impl IntoResponse for Problem {
         let status = (!kind.is_refusal()).then_some("unknown");
         let challenge = (kind == Kind::Unauthenticated).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let error = Error { error: kind.name(), status, reason: kind.reason(), message, kept_height, cursor };
-        let farewell = (kind == Kind::Superseded).then_some(Extension(Farewell));
-        (kind.status_code(), challenge, farewell, Json(error)).into_response()
+        let farewell = kind.is_passive().then_some(Extension(Farewell));
+        (kind.status_code(), challenge, farewell, Extension(kind), Json(error)).into_response()
     }
 }

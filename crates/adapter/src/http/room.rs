@@ -18,6 +18,8 @@ const LEAVING_BYTES_MAX: usize = 16 << 20;
 const CALLERS_BYTES_MAX: usize = 1 << 30;
 /// Its buffers and those of TLS. In HTTP/1.1 each payment under way takes a connection, and the callers' room has 20,000.
 const CONNECTION_BYTES: usize = 40 << 10;
+/// When open files run short, strangers keep one place in so many.
+const PLACES_PER_STRANGER: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Holder {
@@ -117,6 +119,21 @@ impl Room {
         Some(occupant)
     }
 
+    fn count(&self) -> usize {
+        self.holdings.values().map(|its| its.connections.len()).sum()
+    }
+
+    /// The smallest connection of the holder that has the most, so one without a request if there is any. Among equals it is the oldest.
+    fn idlest(&self) -> Option<u64> {
+        let oldest = |its: &Holding| its.connections.keys().next().map(|number| u64::MAX - number);
+        let holding = self.holdings.values().max_by_key(|its| (its.connections.len(), oldest(its)))?;
+        holding
+            .connections
+            .iter()
+            .min_by_key(|(number, its)| (its.bytes, **number))
+            .map(|(number, _)| *number)
+    }
+
     /// The largest connection of the largest holder. Among equals it is an old one, so a newcomer gets its turn.
     fn greediest(&self) -> Option<u64> {
         let age = |number: &u64| u64::MAX - number;
@@ -174,6 +191,18 @@ impl Rooms {
         both.admitted += 1;
         both.enter(holder, both.admitted, Occupant { bytes: CONNECTION_BYTES, eviction: eviction.clone() });
         Place { rooms: self.clone(), number: both.admitted, eviction }
+    }
+
+    /// Closes a connection if there are already as many as `places`, and says whether it has. Strangers keep a part of the places,
+    /// since other banks' adapters are among them, and so is every caller until its first request.
+    pub fn make_place(&self, places: usize) -> bool {
+        let both = &mut *self.0.lock();
+        if both.holders.len() < places {
+            return false;
+        }
+        let is_strangers_turn = both.strangers.count() > places / PLACES_PER_STRANGER;
+        let room = if is_strangers_turn { &both.strangers } else { &both.callers };
+        room.idlest().inspect(|number| both.evict(*number)).is_some()
     }
 
     /// For when the process is out of files.

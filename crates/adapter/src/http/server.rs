@@ -19,23 +19,20 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use rustix::io::Errno;
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use switchyard_client::FileError;
+use switchyard_server::files::files_max;
+use switchyard_server::http2::{CANCELLED_UNSERVED_STREAMS_MAX, PROTOCOL_ERRORS_MAX, STREAMS_MAX};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Notify;
+use tokio::net::TcpListener;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::connection::{Awaiting, Connection, Visit};
+use super::body::ARRIVAL_MAX;
+use super::connection::{Awaiting, Connection, Visit, Wire};
 use super::room::{Holder, Rooms};
+use super::{Certificate, Shutdown};
 use crate::StartError;
-use crate::config::{Config, TlsEntry};
 
-const BACKLOG: u32 = 4_096;
-const STREAMS_MAX: u32 = 4_096;
 const HEAD_BYTES_MAX: usize = 32 << 10;
 /// A connection that brings no request for this long after it has opened is closed.
 const FIRST_REQUEST_WAIT: Duration = Duration::from_secs(10);
@@ -51,29 +48,34 @@ pub struct Farewell;
 pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
-    tls: Option<TlsAcceptor>,
+    certificate: Option<Arc<Certificate>>,
 }
 
 impl Server {
-    pub async fn bind(address: SocketAddr, config: &Config) -> Result<Self, StartError> {
-        let tls = config.tls.as_ref().map(|files| acceptor(config, files)).transpose()?;
+    pub fn bind(address: SocketAddr, certificate: Option<Arc<Certificate>>) -> Result<Self, StartError> {
         let listen = || {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            io::Result::Ok(Self { address: socket.local_addr()?, listener: socket.listen(BACKLOG)?, tls })
+            let listener = switchyard_server::listen(address)?;
+            listener.set_nonblocking(true)?;
+            let (address, listener) = (listener.local_addr()?, TcpListener::from_std(listener)?);
+            io::Result::Ok(Self { address, listener, certificate })
         };
         listen().map_err(|cause| StartError::Listen { address, cause })
     }
 
     pub fn url(&self) -> String {
-        format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.address)
+        format!("{}://{}", if self.certificate.is_some() { "https" } else { "http" }, self.address)
     }
 
-    pub async fn serve(self, router: Router) -> Infallible {
-        let rooms = Rooms::default();
+    /// Serves until the `shutdown` has begun and every open request has its answer. It leaves the adapter `own_files` of its limit.
+    pub async fn serve(self, router: Router, rooms: Rooms, own_files: usize, shutdown: Shutdown) {
+        let (running, mut ended) = mpsc::channel::<Infallible>(1);
         loop {
-            let (socket, peer) = match self.listener.accept().await {
+            let accepted = tokio::select! {
+                biased;
+                () = shutdown.begun() => break,
+                accepted = self.listener.accept() => accepted,
+            };
+            let (socket, peer) = match accepted {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     if Errno::from_io_error(&error) == Some(Errno::MFILE) {
@@ -84,26 +86,50 @@ impl Server {
                 }
             };
             socket.set_nodelay(true).ok();
-            let (connection, wire) = Connection::open(socket, rooms.admit(Holder::at(peer.ip())));
-            let (router, tls) = (router.clone(), self.tls.clone());
-            tokio::spawn(async move {
-                let request = Notify::new();
-                let serve = async {
-                    match tls {
-                        Some(tls) => {
-                            converse(tls.accept(wire).await.ok()?, &connection, router, &request).await
-                        }
-                        None => converse(wire, &connection, router, &request).await,
-                    }
-                };
-                tokio::select! {
-                    biased;
-                    () = connection.place.evicted() => {}
-                    Err(_) = timeout(FIRST_REQUEST_WAIT, request.notified()) => {}
-                    _ = serve => {}
-                }
-            });
+            let files = files_max();
+            let has_evicted = rooms.make_place(files - own_files.min(files / 4 * 3));
+            let (connection, wire) = Connection::open(socket, peer.ip(), rooms.admit(Holder::at(peer.ip())));
+            let tls = self.certificate.as_ref().map(|its| its.acceptor());
+            tokio::spawn(attend(connection, wire, tls, router.clone(), shutdown.clone(), running.clone()));
+            if has_evicted {
+                // That connection's file is closed only when its task has run.
+                sleep(ACCEPT_PAUSE).await;
+            }
         }
+        drop((self, running));
+        ended.recv().await;
+    }
+}
+
+/// The server waits for `running` to be dropped.
+async fn attend(
+    connection: Arc<Connection>,
+    wire: Wire,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: Shutdown,
+    running: mpsc::Sender<Infallible>,
+) {
+    let request = Notify::new();
+    let serve = async {
+        match tls {
+            Some(tls) => {
+                let secured = tokio::select! {
+                    secured = tls.accept(wire) => secured.ok()?,
+                    () = shutdown.begun() => return None,
+                };
+                converse(secured, &connection, router, &request, &shutdown).await
+            }
+            None => converse(wire, &connection, router, &request, &shutdown).await,
+        };
+        drop(running);
+        timeout(ARRIVAL_MAX, connection.linger()).await.ok()
+    };
+    tokio::select! {
+        biased;
+        () = connection.place.evicted() => {}
+        Err(_) = timeout(FIRST_REQUEST_WAIT, request.notified()) => {}
+        _ = serve => {}
     }
 }
 
@@ -124,6 +150,7 @@ async fn converse(
     connection: &Arc<Connection>,
     router: Router,
     arrived: &Notify,
+    shutdown: &Shutdown,
 ) -> Option<()> {
     let (router, mut builder) = (TowerToHyperService::new(router), Builder::new(TokioExecutor::new()));
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(HEAD_BYTES_MAX);
@@ -131,7 +158,9 @@ async fn converse(
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(IDLE_MAX)
-        .max_concurrent_streams(STREAMS_MAX);
+        .max_concurrent_streams(STREAMS_MAX)
+        .max_pending_accept_reset_streams(CANCELLED_UNSERVED_STREAMS_MAX)
+        .max_local_error_reset_streams(PROTOCOL_ERRORS_MAX);
     let farewell = Arc::new(Notify::new());
     let service = service_fn(|mut request: Request<Incoming>| {
         arrived.notify_one();
@@ -157,8 +186,10 @@ async fn converse(
     let mut conversation = pin!(builder.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         ended = &mut conversation => return ended.ok(),
-        () = farewell.notified() => conversation.as_mut().graceful_shutdown(),
+        () = farewell.notified() => {}
+        () = shutdown.begun() => {}
     }
+    conversation.as_mut().graceful_shutdown();
     conversation.await.ok()
 }
 
@@ -169,23 +200,4 @@ fn head_bytes(request: &Request<Incoming>) -> usize {
     headers.sum::<usize>()
         + uri.authority().map_or(0, |its| its.as_str().len())
         + uri.path_and_query().map_or(0, |its| its.as_str().len())
-}
-
-pub fn read_certificates(path: &std::path::Path) -> Result<Vec<CertificateDer<'static>>, FileError> {
-    let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-    let all: Vec<_> = read.map_err(|error| FileError::new(path, error))?;
-    Some(all)
-        .filter(|all| !all.is_empty())
-        .ok_or_else(|| FileError::new(path, "it holds no certificate in PEM"))
-}
-
-fn acceptor(config: &Config, files: &TlsEntry) -> Result<TlsAcceptor, FileError> {
-    let (chain, path) = (read_certificates(&config.path(&files.certificate))?, config.path(&files.key));
-    let key = PrivateKeyDer::from_pem_file(&path).map_err(|error| FileError::new(&path, error))?;
-    let mut tls = ServerConfig::builder_with_provider(switchyard_trust::PROVIDER.clone())
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| FileError::new(&path, error))?;
-    tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Arc::new(tls).into())
 }

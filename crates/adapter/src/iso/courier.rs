@@ -69,6 +69,7 @@ pub struct Courier {
     /// Its lock is held while dialling, so an adapter that is down gets one call at a time however many messages wait.
     link: Mutex<Option<(Link, Instant)>>,
     answered_recalls: AtomicU64,
+    failed_calls: AtomicU64,
 }
 
 impl Courier {
@@ -92,7 +93,12 @@ impl Courier {
             failures: Default::default(),
             link: Mutex::default(),
             answered_recalls: 0.into(),
+            failed_calls: 0.into(),
         })
+    }
+
+    pub fn failed_calls(&self) -> u64 {
+        self.failed_calls.load(Relaxed)
     }
 
     /// Tries until the other adapter has stored the delivery or has refused it, and says which.
@@ -177,6 +183,7 @@ impl Courier {
 
     /// Logs a `failure`, unless it has come before since the last success.
     fn note(&self, failure: Option<String>) {
+        self.failed_calls.fetch_add(failure.is_some().into(), Relaxed);
         let mut logged = self.failures.lock();
         match failure {
             None => logged.clear(),

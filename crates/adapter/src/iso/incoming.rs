@@ -18,7 +18,6 @@ use crate::caller::Caller;
 use crate::paying::claims::Subject;
 use crate::paying::holds::{KnownHold, rejection};
 use crate::paying::payments::is_same;
-use crate::paying::tenure::Phase;
 use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -68,18 +67,10 @@ impl Adapter {
         .await
     }
 
-    /// The bank reads its successor's inbox, so a letter that this adapter took would reach nobody.
-    pub(super) fn require_not_superseded(&self) -> Result<()> {
-        match &*self.phase.borrow() {
-            Phase::Refusing(problem) if problem.kind == Kind::Superseded => Err(problem.clone()),
-            _ => Ok(()),
-        }
-    }
-
     /// Puts the message into the inbox, once. If it is its payer's own but does not fit its hold, that is rejected at once.
     async fn take_in(&self, proved: &Proved, salt: [u8; 32], message: String) -> Result<()> {
         let (booked, anyone) = (&proved.booked, &Caller::of_all_accounts());
-        self.require_not_superseded()?;
+        self.require_active()?;
         require!(proved.stands(&self.client), Forbidden, "a recovery has undone this payment");
         require!(booked.outcome.is_success(), Forbidden, "the ledger has refused this payment");
         self.own(anyone, booked.line.transfer.to).await?;

@@ -86,7 +86,7 @@ pub async fn get_inbox(
         // Only the network can say that no recovery has undone them.
         adapter.in_time(async { Ok(Box::pin(client.latest_header()).await?) }).await?;
         if letters.is_empty() {
-            break adapter.require_not_superseded().map(|()| letters)?;
+            break adapter.require_active().map(|()| letters)?;
         }
         letters.retain(|letter| letter.proved.stands(client));
         let interrupted = adapter.interrupted_among(&letters).await;

@@ -74,13 +74,8 @@ pub struct Iso {
 }
 
 impl Iso {
-    pub fn open(
-        config: &Config,
-        data: &Path,
-        is_test_network: bool,
-        log: fn(&str),
-    ) -> Result<Self, FileError> {
-        let directory = directory::Directory::load(config, data, log)?;
+    pub fn open(config: &Config, data: &Path, is_test_network: bool) -> Result<Self, FileError> {
+        let directory = directory::Directory::load(config, data, |line| tracing::warn!("{line}"))?;
         let secret = match &config.salt_file {
             Some(file) => key_file::read_seed(&config.path(file))?,
             None if is_test_network || directory.is_empty() => [0; 32],
@@ -106,6 +101,15 @@ impl Iso {
 
     pub fn has_banks(&self) -> bool {
         !self.directory.is_empty()
+    }
+
+    pub fn bic_of(&self, account: AccountId) -> Option<&str> {
+        self.directory.holders(account).max_by_key(|bank| bank.has(account)).map(|bank| &*bank.bic)
+    }
+
+    /// For each bank that has an adapter.
+    pub fn failed_calls(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.directory.banks().filter_map(|bank| Some((&*bank.bic, bank.courier.as_ref()?.failed_calls())))
     }
 
     /// That of a message which `from` pays. It has the account, since anybody can copy an id into a submission of their own.

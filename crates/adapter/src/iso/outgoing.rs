@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use switchyard_client::{Confirmation, now};
 use switchyard_types::limits::REFERENCE_BYTES_MAX;
 use switchyard_types::*;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::courier::Courier;
 use super::incoming::{Delivery, Redelivery};
@@ -24,6 +24,7 @@ use crate::books::proof::Proof;
 use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::money::Unit;
+use crate::monitor::Stage;
 use crate::paying::claims::Subject;
 use crate::paying::payments::{Conditions, Paid};
 use crate::problem::{Kind, Problem, Result, require};
@@ -141,6 +142,7 @@ impl Adapter {
             }
             is_known?;
             self.require_unused(caller, instruction, &precedents).await?;
+            caller.require_may_pay(instruction.amount, unit)?;
             let is_judged = || Ok(precedents.include(&look(&self.index)?));
             let paid = self.pay_new(caller, instruction, unit, &is_judged).await;
             if paid.as_ref().is_ok_and(|paid| !paid.is_repeat) || is_judged()? {
@@ -243,9 +245,11 @@ impl Adapter {
             )
             .await?;
         }
+        let began = Instant::now();
         let deliver = async {
             let courier = self.iso.directory.courier(&instruction.payee, first.line.transfer.to)?;
-            self.deliver(courier, first, receipt.as_deref(), instruction.envelope()).await
+            let is_taken = self.deliver(courier, first, receipt.as_deref(), instruction.envelope()).await;
+            is_taken.inspect(|_| _ = self.monitor.end(Stage::Delivery, began))
         };
         match (payment.state(), first.placed_hold()) {
             (State::Held, Some((hold, _))) => {
@@ -253,6 +257,7 @@ impl Adapter {
                     end = self.await_end(hold) => end?,
                     never = deliver.then(|_| pending()) => never,
                 });
+                self.monitor.end(Stage::Answer, began);
             }
             // The payee's inbox may have dropped an older letter, and would take it for a new one.
             (State::Settled { .. }, None) if first.height > self.index.span()?.base => {

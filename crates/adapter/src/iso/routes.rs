@@ -104,12 +104,17 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
     let transactions =
         Vec::from_iter(join_all(tasks).await.into_iter().map(|done| done.expect("a task has panicked")));
     let group = if is_payment { Status::of_group(&transactions) } else { Status::default() };
-    let farewell = adapter.require_not_superseded().err().map(|_| Extension(Farewell));
+    let farewell = adapter.require_active().err().map(|_| Extension(Farewell));
     (XML, farewell, status::report(&origin, &group, &transactions)).into_response()
 }
 
 fn reject_whole(origin: &Origin, problem: Problem) -> Response {
-    (problem.kind.status_code(), XML, status::report(origin, &Status::of_unpaid(problem), &[]))
+    (
+        problem.kind.status_code(),
+        Extension(problem.kind),
+        XML,
+        status::report(origin, &Status::of_unpaid(problem), &[]),
+    )
         .into_response()
 }
 
@@ -148,6 +153,8 @@ async fn pay(
         Some(Twin::Different) => adapter.in_time(adapter.refuse(&caller, &instruction, taken())).await,
         Some(Twin::Identical) => Err(taken()),
     };
+    let outcome = status.as_ref().map_or_else(|problem| problem.kind.name(), Status::outcome);
+    caller.visit().inspect(|visit| adapter.monitor.requests.count(visit, "transaction".into(), outcome));
     reported(instruction, status)
 }
 

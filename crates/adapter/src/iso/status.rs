@@ -70,6 +70,11 @@ impl Status {
         }
     }
 
+    /// Of a payment that is on the chain, as the access log names it.
+    pub fn outcome(&self) -> &'static str {
+        if self.code == "RJCT" { "rejected" } else { "ok" }
+    }
+
     pub fn decided_by(self, line: &Booked) -> Self {
         let settled_at = self.code.starts_with("AC").then_some(line.time);
         Self { place: format!("{}/{}", line.height, line.index), settled_at, ..self }

@@ -6,6 +6,7 @@ mod holds;
 mod payments;
 mod receipts;
 mod status;
+mod supply;
 
 use utoipa_axum::routes;
 
@@ -19,10 +20,13 @@ pub fn routes() -> Routes {
         .routes(routes!(holds::get_hold))
         .routes(routes!(holds::accept_hold))
         .routes(routes!(holds::reject_hold))
+        .routes(routes!(supply::issue))
+        .routes(routes!(supply::redeem))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_statement))
         .routes(routes!(entries::get_feed))
         .routes(routes!(entries::get_tagged))
         .routes(routes!(receipts::get_receipt))
         .routes(routes!(status::get_status))
+        .routes(routes!(status::promote))
 }

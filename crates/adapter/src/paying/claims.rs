@@ -29,6 +29,10 @@ pub struct Claims(Arc<Mutex<HashMap<Subject, Option<watch::Sender<()>>>>>);
 pub struct Claim(Claims, Subject);
 
 impl Claims {
+    pub fn count(&self) -> usize {
+        self.0.lock().len()
+    }
+
     pub async fn take(&self, subject: Subject) -> Result<Claim> {
         loop {
             let mut release = {

@@ -105,6 +105,7 @@ impl Adapter {
         answer: HoldAnswer,
     ) -> Result<(HoldState, bool)> {
         let Hold { id, payee, amount, state, .. } = known.hold;
+        caller.require_payer()?;
         let (key, _) = self.key_for(caller, payee).await?;
         let fits = !matches!(answer, HoldAnswer::Accept(Some(part)) if part > amount);
         require!(fits, ExceedsOriginal, "no more than the held amount can be accepted");

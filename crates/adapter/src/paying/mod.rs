@@ -9,5 +9,6 @@ pub mod mark;
 pub mod payments;
 pub mod readiness;
 pub mod sender;
+mod standby;
 mod strays;
 pub mod tenure;

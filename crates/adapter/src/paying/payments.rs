@@ -101,6 +101,11 @@ impl Adapter {
             if !self.still_reaches(unread) {
                 continue;
             }
+            match caller.require_may_pay(unit.decimal(line.transfer.amount), unit) {
+                // A successor with other limits may have made this very payment.
+                Err(_) if !self.lasts(&tenure, Some(signing_key)).await? => continue,
+                verdict => verdict?,
+            }
             require!(
                 (conditions.is_unused)()?,
                 Unknown,
@@ -123,6 +128,8 @@ impl Adapter {
                 Unavailable,
                 "the request's connection was closed before it was signed"
             );
+            let Transfer { from, to, .. } = line.transfer;
+            tracing::info!(target: "payment", caller = caller.name(), %key, from = from.0, to = to.0, "signing");
             if let Some(Included { booked, receipt }) =
                 self.send(tenure, signing_key, line.clone(), &conditions, claims, &mut signings).await?
             {

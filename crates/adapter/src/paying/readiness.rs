@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use switchyard_client::now;
 use switchyard_types::limits::ID_EARLY_MAX;
 use switchyard_types::{Generation, Header, Height, Timestamp};
@@ -27,6 +28,18 @@ pub struct Readiness {
     asked: Notify,
     /// When the last check for a question began, and what it found.
     verdict: watch::Sender<Option<(Instant, Result<()>)>>,
+    /// What the last check has found, whether or not anybody had asked.
+    last_look: Mutex<Option<Result<()>>>,
+}
+
+impl Readiness {
+    pub(super) fn note_look(&self, verdict: Result<()>) {
+        *self.last_look.lock() = Some(verdict);
+    }
+
+    pub(super) fn last_look(&self) -> Result<()> {
+        self.last_look.lock().clone().unwrap_or_else(|| Err(silence()))
+    }
 }
 
 /// The newest block, and the moment from which an empty one may follow it.
@@ -67,8 +80,26 @@ impl Adapter {
         self.paying_tenure()?.require_signers()
     }
 
+    /// It makes no block, so it misses a network that answers reads and commits nothing.
+    pub fn seems_ready(&self) -> bool {
+        self.paying_tenure()
+            .and_then(|tenure| tenure.require_signers())
+            .and(self.readiness.last_look())
+            .is_ok()
+    }
+
     fn paying_tenure(&self) -> Result<std::sync::Arc<Tenure>> {
+        self.shutdown.require_running()?;
+        self.certificate.iter().try_for_each(|its| its.require_valid())?;
         match &*self.phase.borrow() {
+            Phase::Refusing(problem) if problem.kind == Kind::Standby => {
+                Err(match self.readiness.last_look() {
+                    Ok(()) => Kind::Standby.because(format!("{problem}. It is ready to take over")),
+                    Err(lack) => {
+                        Kind::Standby.because(format!("{problem}. It is not ready to take over: {lack}"))
+                    }
+                })
+            }
             Phase::Refusing(problem) => Err(problem.clone()),
             Phase::Paying(tenure) if !tenure.has_ended() => self.require_keys().map(|()| tenure.clone()),
             _ => self.require_keys().and(Err(Kind::Unavailable.because("the adapter is raising its fences"))),
@@ -92,6 +123,7 @@ impl Adapter {
                 if is_asked { self.require_commits(generation, &latest, &mut newest).await } else { Ok(()) }
             };
             let verdict = check.await;
+            self.readiness.note_look(verdict.clone());
             if is_asked {
                 self.readiness.verdict.send_replace(Some((began, verdict)));
             }

@@ -15,7 +15,7 @@ use switchyard_client::{Cause, Client, Confirmation, Error, FileError, Movement}
 use switchyard_types::*;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::claims::Claim;
 use super::keys::KeyNumber;
@@ -25,6 +25,7 @@ use super::strays::Strays;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
 use crate::database::{self, Readers, decode};
+use crate::monitor::Stage;
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 
@@ -56,6 +57,7 @@ struct Order {
     mark: Option<Mark>,
     not_after: Option<Timestamp>,
     claims: Vec<Claim>,
+    queued: Instant,
     /// The submission that has the line, once it is signed.
     signed: Arc<OnceLock<SubmissionId>>,
     reply: oneshot::Sender<Result<Included>>,
@@ -145,6 +147,7 @@ impl Adapter {
             mark,
             not_after,
             claims,
+            queued: Instant::now(),
             signed: signed.clone(),
             reply,
         };
@@ -249,6 +252,7 @@ fn store(
 /// Once the tenure has ended, the claims can go: the submission is then a [stray](super::strays).
 async fn see_through(submission: Submission, mut orders: Vec<Order>, stored: Arc<Stored>) {
     let (adapter, tenure, key) = (orders[0].adapter.clone(), orders[0].tenure.clone(), orders[0].key);
+    let sent = adapter.monitor.end(Stage::Sign, orders[0].queued);
     let has_receipt = AtomicBool::new(false);
     let settle = async {
         let receipt = loop {
@@ -269,6 +273,7 @@ async fn see_through(submission: Submission, mut orders: Vec<Order>, stored: Arc
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
         };
+        let confirmed = adapter.monitor.end(Stage::Receipt, sent);
         let (mut claims, mut rejections) = (Vec::with_capacity(orders.len()), Vec::new());
         for (order, movement) in orders.drain(..).zip(Movement::all_in(receipt.entry(), receipt.header())) {
             let included = Included { booked: movement.into(), receipt: receipt.clone() };
@@ -284,6 +289,7 @@ async fn see_through(submission: Submission, mut orders: Vec<Order>, stored: Arc
             Ok(true) => rejections.into_iter().for_each(|(reply, included)| drop(reply.send(Ok(included)))),
             _ => tenure.end(Ending::Interrupted),
         }
+        adapter.monitor.end(Stage::Index, confirmed);
     };
     // Validators may never decide on these bytes, as when they are dated ahead. New fences and the index then do.
     let give_up = async {

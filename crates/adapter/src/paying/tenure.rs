@@ -32,7 +32,7 @@ const NOTICE_TIME: Duration = Duration::from_secs(5);
 /// Two adapters that start together can each get some of the fences. Pauses of different lengths let one get them all.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 const SUPERSEDED: &str = "another adapter has taken over, or somebody has raised the fence of one of the keys. \
-    This adapter pays no more until it is restarted";
+    This adapter pays no more until it is promoted or restarted";
 
 #[derive(Clone)]
 pub enum Phase {
@@ -167,18 +167,31 @@ impl Adapter {
 
     pub async fn keep_tenure(&self) -> Infallible {
         self.sender.finish_earlier_run().await;
-        let (log, mut reported, mut contest) = (self.options.log, None, Contest::default());
+        loop {
+            self.await_promotion().await;
+            self.pay_until_superseded().await;
+            tracing::warn!("{SUPERSEDED}");
+            self.note_tenure(None);
+            self.readiness.note_look(Err(Kind::Superseded.because(SUPERSEDED)));
+            self.phase.send_replace(Phase::Refusing(Kind::Superseded.because(SUPERSEDED)));
+        }
+    }
+
+    async fn pay_until_superseded(&self) {
+        let (mut reported, mut contest) = (None, Contest::default());
         loop {
             match self.begin_tenure(&mut contest).await {
                 Ok(Some(tenure)) => {
                     match self.keys.all.len() - tenure.fences.len() {
-                        0 => log("ready to pay"),
-                        unfenced => log(&format!(
+                        0 => tracing::info!("ready to pay"),
+                        unfenced => tracing::warn!(
                             "ready to pay, but {unfenced} of the keys are not those of the accounts that are named for them. \
                              Each is taken up once an account that has it pays"
-                        )),
+                        ),
                     }
                     reported = None;
+                    self.note_tenure(Some(&tenure.fences));
+                    self.readiness.note_look(Ok(()));
                     self.phase.send_replace(Phase::Paying(tenure.clone()));
                     if self.watch(&tenure).await == Ending::Superseded {
                         break;
@@ -192,7 +205,7 @@ impl Adapter {
                     if reported.replace(problem.kind) != Some(problem.kind)
                         && problem.kind != Kind::HistoryMissing
                     {
-                        log(&format!("not paying yet: {problem}"));
+                        tracing::warn!("not paying yet: {problem}");
                     }
                     let may_pass = matches!(problem.kind, Kind::Unavailable | Kind::Unknown)
                         || problem.kind.is_refusal();
@@ -205,9 +218,6 @@ impl Adapter {
             }
             sleep(RETRY_PAUSE_MAX.mul_f64(rand::random())).await;
         }
-        log(SUPERSEDED);
-        self.phase.send_replace(Phase::Refusing(Kind::Superseded.because(SUPERSEDED)));
-        std::future::pending().await
     }
 
     async fn watch(&self, tenure: &Tenure) -> Ending {
@@ -298,7 +308,7 @@ impl Adapter {
     }
 
     /// The latest fences, all at one height. A key whose account has another by now is left out.
-    async fn read_fences(&self) -> Result<(Height, Fences)> {
+    pub(super) async fn read_fences(&self) -> Result<(Height, Fences)> {
         let ids = Vec::from_iter(self.keys.all.iter().map(|key| *key.account.lock()));
         let (read, mut fences) =
             (self.client.accounts(&ids, None, Proofs::Checked).await?, Fences::default());

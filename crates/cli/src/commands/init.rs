@@ -82,7 +82,8 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     let hosts: Vec<Host> = peers.iter().filter_map(|peer| peer.parse().ok()).collect();
     let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, args.listen.private_at(host));
     if let Some(key) = &args.key {
-        config.key = fs::canonicalize(key).map_err(|error| Failure::file(key, error))?;
+        // Links stay, since those of a mounted secret lead to another folder at each start.
+        config.key = std::path::absolute(key).map_err(|error| Failure::file(key, error))?;
     }
 
     // A mark and a first record would claim of a replacement that it has never voted.

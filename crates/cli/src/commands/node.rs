@@ -37,8 +37,10 @@ pub fn run(args: Args) -> Result<Report, Failure> {
 /// Runs a validator or an observer, which starts its own threads and runtime.
 pub fn serve(run: impl FnOnce() -> Result<(), NodeError>) -> Result<Report, Failure> {
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGQUIT]).map_err(NodeError::from)?;
+    crate::signals::leave_to_the_command();
     spawn(move || signals.forever().next().map(|_| exit_after(STOP_WAIT_MAX, Exit::Done)));
-    let ending = run().map_err(|error| Failure::from(error).logged(switchyard_node::has_logged_stop()));
+    let ending =
+        run().map_err(|error| Failure::from(error).logged(switchyard_server::log::has_logged_stop()));
     let status = ending.as_ref().map_or_else(Failure::exit, |()| Exit::Done);
     spawn(move || exit_after(LAST_WORDS_WAIT_MAX, status));
     ending?;

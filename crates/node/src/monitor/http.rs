@@ -13,6 +13,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::json;
+use switchyard_server::metrics::CONTENT_TYPE as METRICS;
 use switchyard_transport::Lobby;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -28,7 +29,6 @@ const REQUEST_BYTES_MAX: usize = 16 << 10;
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
 
 const TEXT: &str = "text/plain; charset=utf-8";
-const METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 type Response = hyper::Response<Full<Bytes>>;
 

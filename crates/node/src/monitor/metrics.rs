@@ -2,14 +2,12 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use rustix::time::{ClockId, clock_gettime};
 use switchyard_engine::{EngineStatus, PeerStatus, Phase, Versions};
 use switchyard_gateway::ApiFigures;
 use switchyard_types::{Committee, Switch};
@@ -17,9 +15,10 @@ use switchyard_types::{Committee, Switch};
 use super::{ArchiveState, Monitor, Progress, Snapshot, Surroundings};
 
 pub fn render(monitor: &Monitor) -> String {
-    let mut registry = Registry::default();
-    process(&mut registry);
-    let mut page = Page(registry.sub_registry_with_prefix("switchyard"));
+    switchyard_server::metrics::render(|registry| fill(Page(registry), monitor))
+}
+
+fn fill(mut page: Page, monitor: &Monitor) {
     let snapshot = monitor.snapshot();
     let health = monitor.health();
     page.gauge("alive", "1 when /livez answers 200", u8::from(!health.hung));
@@ -27,6 +26,7 @@ pub fn render(monitor: &Monitor) -> String {
     page.surroundings(&monitor.surroundings.lock().clone());
     page.gauge("blocks_owed", "Older blocks that it has yet to fetch", *monitor.blocks_owed.lock() as f64);
     page.api(&monitor.api);
+    monitor.outcomes.register(page.0);
     page.archive(&monitor.archive.lock().clone());
     page.gauge("buffer_cap_bytes", "The cap on buffered messages", monitor.buffer_cap_bytes as f64);
     page.0.register("stage_seconds", "Time in each stage of a transfer's path", monitor.stages.clone());
@@ -53,23 +53,6 @@ pub fn render(monitor: &Monitor) -> String {
         page.0.register("observer", "What this observer runs", Info::new(labels));
         page.observer(progress);
     }
-    let mut text = String::new();
-    prometheus_client::encoding::prometheus_text::encode(&mut text, &registry)
-        .expect("writing to memory cannot fail");
-    text
-}
-
-fn process(registry: &mut Registry) {
-    let processor = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    registry.register("process_cpu_seconds", "Processor time", ConstCounter::new(processor.as_secs_f64()));
-    if let Some(bytes) = resident_bytes() {
-        Page(registry).gauge("process_resident_memory_bytes", "Resident memory", bytes as f64);
-    }
-}
-
-pub fn resident_bytes() -> Option<usize> {
-    let pages: usize = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size())
 }
 
 struct Page<'a>(&'a mut Registry);

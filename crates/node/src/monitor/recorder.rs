@@ -109,6 +109,7 @@ impl Recorder {
             self.totals.blocks += 1;
             self.totals.transfers += u64::from(header.transfers);
         }
+        self.monitor.outcomes.count(commit);
         let fates = commit.steps.iter().flat_map(|step| &step.execution.fates);
         self.totals.names_refused += fates.filter(|fate| **fate == Fate::OutOfNames).count() as u64;
         for batch in commit.steps.iter().flat_map(|step| own(self.monitor.me, &step.proposal)) {

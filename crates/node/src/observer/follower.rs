@@ -301,6 +301,7 @@ impl<'a> Follower<'a> {
         self.workers.run(LedgerJob::Commit(commit.clone()));
         self.workers.write(vec![Record::Commit(commit.clone())], None);
         self.gateway.committed(commit.clone());
+        self.observer.monitor.outcomes.count(&commit);
         self.reached.send_modify(|own| {
             own.advance(&commit, sealed);
             self.observer.progress.note_reached(own.tip.header.height, own.epochs.current().epoch);

@@ -108,8 +108,11 @@ struct Observer {
 
 /// Runs an observer until SIGTERM, SIGINT or a failure. It logs to standard error.
 pub fn run(options: &Options) -> Result<(), NodeError> {
-    let (signals, config) = (Signals::catch()?, options.config()?);
-    let (data, _log) = (config.data.clone(), monitor::start_logging(config.log_level));
+    monitor::logged(options.config().map_err(Into::into), |config| run_on(config, options))
+}
+
+fn run_on(config: Config, options: &Options) -> Result<(), NodeError> {
+    let (signals, data) = (Signals::catch()?, config.data.clone());
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_all().thread_name("verifier").build()?;
     let result = runtime.block_on(start(options, config, &signals)).map_err(|error| match error {
@@ -120,7 +123,7 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
         error => error,
     });
     runtime.shutdown_background();
-    crate::last_words::log_stop(result)
+    result
 }
 
 async fn start(options: &Options, mut config: Config, signals: &Signals) -> Result<(), NodeError> {

@@ -14,6 +14,7 @@ use std::thread::{self, ThreadId};
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::pki_types::CertificateDer;
+use switchyard_server::http2::{CANCELLED_UNSERVED_STREAMS_MAX, PROTOCOL_ERRORS_MAX};
 use switchyard_trust::{Admission, Role, now};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
@@ -157,7 +158,7 @@ async fn serve_calls(
         .max_concurrent_streams(CONNECTION_CALLS_MAX)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
-        .max_pending_accept_reset_streams(CANCELLED_UNSERVED_CALLS_MAX)
+        .max_pending_accept_reset_streams(CANCELLED_UNSERVED_STREAMS_MAX)
         .max_local_error_reset_streams(PROTOCOL_ERRORS_MAX)
         .max_header_list_size(HEADERS_BYTES_MAX)
         .keep_alive_interval(KEEPALIVE_INTERVAL)

@@ -10,13 +10,10 @@ pub const CONNECTIONS_MAX: usize = 512;
 pub const PLACES_PER_NEWCOMER: usize = 8;
 /// A connection without calls keeps its place at least this long.
 pub const IDLE_TIME_MIN: Duration = Duration::from_secs(1);
-pub const CONNECTION_CALLS_MAX: u32 = 4096;
+pub const CONNECTION_CALLS_MAX: u32 = switchyard_server::http2::STREAMS_MAX;
 /// A connection reads this much and then lets its calls run. So the calls that a client opened and cancelled during
 /// a pause never add up to its room, or to the HTTP/2 library's limits on unserved frames.
 pub const READ_TURN_BYTES: usize = 8 << 10;
-/// HTTP/2's defences. A connection that passes one is closed, with `ENHANCE_YOUR_CALM` and the limit's name.
-pub const CANCELLED_UNSERVED_CALLS_MAX: usize = CONNECTION_CALLS_MAX as usize;
-pub const PROTOCOL_ERRORS_MAX: usize = CONNECTION_CALLS_MAX as usize;
 pub const HEADERS_BYTES_MAX: u32 = 16 << 10;
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 20;
 /// The buffers of TLS and HTTP/2.

@@ -139,6 +139,10 @@ impl Directory {
             .collect()
     }
 
+    pub fn banks(&self) -> impl Iterator<Item = &Bank> {
+        self.banks.iter()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.banks.is_empty()
     }

@@ -3,9 +3,11 @@ mod archived;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde_json::json;
-use switchyard_adapter::{Archive, Options, Service, StartError, accept_gaps};
+use switchyard_adapter::{Archive, Options, PromotionError, Service, StartError, accept_gaps, promote};
+use switchyard_server::log::{Level, Log};
 use switchyard_types::ValidatorId;
 
 use self::archived::Archived;
@@ -16,6 +18,7 @@ use crate::signals::StopSignals;
 
 /// Beyond this many, threads only wake each other.
 const THREADS_MAX: usize = 8;
+const PROMOTION_WAIT: Duration = Duration::from_secs(30);
 
 /// Serve a member's accounts to its own systems over HTTP, in JSON and ISO 20022
 #[derive(clap::Args)]
@@ -34,6 +37,15 @@ pub struct Args {
     /// Where to listen. Off loopback it needs TLS and callers in adapter.toml
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
+    /// Where to serve metrics and probes, without TLS or tokens. The metrics show the balances of accounts that have a floor
+    #[arg(long, value_name = "IP:PORT")]
+    listen_http: Option<SocketAddr>,
+    /// Follow the chain, but leave the keys to another adapter until `adapter promote`
+    #[arg(long)]
+    standby: bool,
+    /// Log only warnings and errors, and so neither the calls nor who has sent each payment
+    #[arg(long)]
+    quiet: bool,
     /// Read blocks that the validators have pruned from this archive: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
@@ -50,32 +62,63 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         dir: PathBuf,
     },
+    /// Have a running standby take over, and wait until it pays. Run it on the standby's machine, as its user
+    Promote {
+        /// The standby's folder
+        #[arg(long, value_name = "DIR")]
+        dir: PathBuf,
+    },
 }
 
 pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(2, |cores| cores.get().clamp(2, THREADS_MAX))
 }
 
-pub async fn run(
-    Args { command, net, member, dir, listen, archive }: Args,
-    json: bool,
-) -> Result<Report, Failure> {
-    if let Some(Command::AcceptGap { gaps, dir }) = command {
-        accept_gaps(&dir, &gaps)?;
-        return Ok(Report::new(format!("accepted {}", gaps.join(" and ")), json!({ "accepted": gaps })));
+pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
+    match args.command {
+        Some(Command::AcceptGap { gaps, dir }) => {
+            accept_gaps(&dir, &gaps)?;
+            Ok(Report::new(format!("accepted {}", gaps.join(" and ")), json!({ "accepted": gaps })))
+        }
+        Some(Command::Promote { dir }) => {
+            let repeat = !promote(&dir, PROMOTION_WAIT).await?;
+            let text =
+                if repeat { "the adapter pays, and was no standby" } else { "the adapter has taken over" };
+            Ok(Report::new(text, json!({ "ready": true, "repeat": repeat })))
+        }
+        None => {
+            let log = Log::start(if args.quiet { Level::WARN } else { Level::INFO });
+            log.close(serve(args, json).await).map_err(|failure| failure.logged(true))?;
+            Ok(Report::printed())
+        }
     }
+}
+
+async fn serve(args: Args, json: bool) -> Result<(), Failure> {
+    let Args { net, member, dir, listen, listen_http, standby, archive, .. } = args;
     let ((net, member), folder) = net.zip(member).zip(dir).expect("the parser requires them");
-    let (mut signals, client) = (StopSignals::catch()?, net.connect()?);
+    let client = net.connect()?;
     let archive = archive.map(|url| Archived::new(&url, &client.network().genesis)).transpose()?;
     let archive = archive.map(|its| Arc::new(its) as Arc<dyn Archive>);
+    let (network, version) = (client.network_id(), env!("CARGO_PKG_VERSION"));
+    tracing::info!(%member, %network, version, standby, "starting");
     let options =
-        Options { member, folder, listen, timeout: net.timeout, archive, log: |line| note!("{line}") };
+        Options { member, folder, listen, listen_http, is_standby: standby, timeout: net.timeout, archive };
+    // A start reads the whole database, and is as safe to cut short as by a crash. So a signal ends it at once.
     let service = Service::open(client, options).await?;
-    let url = service.url();
-    Report::new(format!("listening at {url}"), json!({ "state": "listening", "url": url })).write(json)?;
-    tokio::select! {
-        () = signals.received() => Ok(Report::printed()),
-        never = service.run() => match never {},
+    let (mut signals, url, http) = (StopSignals::catch()?, service.url(), service.http_url());
+    Report::new(format!("listening at {url}"), json!({ "state": "listening", "url": url, "http_url": http }))
+        .write(json)?;
+    service.run(signals.received()).await;
+    Ok(())
+}
+
+impl From<PromotionError> for Failure {
+    fn from(error: PromotionError) -> Self {
+        match error {
+            PromotionError::NotNow(_) => Self::not_now("unavailable", error),
+            PromotionError::Unknown(_) => Self::unknown("unknown", error),
+        }
     }
 }
 

@@ -23,6 +23,8 @@ pub enum State {
     Behind,
     /// The validators would take no transfer from this machine. Nothing here shows whose clocks are wrong.
     ClocksDiffer,
+    /// Blocks are committed, but no member has resumed since a loss, so no account can pay.
+    Suspended,
 }
 
 #[derive(Debug, Serialize)]

@@ -129,10 +129,19 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             None => {
                 let suspended = client.with_timeout(SURVEY_PATIENCE_MAX).suspended_members().await;
                 status.suspended = suspended.ok().map(|members| members.iter().collect());
-                Exit::Done
+                let is_suspended =
+                    |row: &Row| status.suspended.iter().flatten().any(|its| *its == row.validator);
+                if status.validators.iter().all(is_suspended) {
+                    status.diagnosis.state = State::Suspended;
+                    status.diagnosis.explanation =
+                        "no account can pay, since no member has resumed after a loss".into();
+                    Exit::NotNow
+                } else {
+                    Exit::Done
+                }
             }
         },
-        State::Stalled | State::Behind | State::ClocksDiffer => Exit::NotNow,
+        State::Stalled | State::Behind | State::ClocksDiffer | State::Suspended => Exit::NotNow,
     };
     Ok(Report::new(text::render(&status), status).exit(exit))
 }

@@ -16,6 +16,7 @@ pub fn render(status: &Status) -> String {
         State::Stalled => "STALLED",
         State::Behind => "behind",
         State::ClocksDiffer => "CLOCKS DIFFER",
+        State::Suspended => "SUSPENDED",
     };
     let model = match status.model {
         FaultModel::Crash => "survives crashes only",

@@ -17,7 +17,8 @@ use serde_json::Value;
 
 use super::json::{order, with};
 use super::service::{Adapter, Http, Reply};
-use super::{start_adapter, start_net};
+use super::standby::{promote, stand_by};
+use super::{eventually, start_adapter, start_net};
 use crate::fixture::{Folder, Net, PATIENCE, signal};
 
 const CALLERS: u64 = 16;
@@ -96,6 +97,52 @@ impl Scene {
         }
     }
 
+    /// The keys go back and forth between two standbys, each time after another fault.
+    fn fail_over(&self, net: &Net, mut adapter: Adapter, random: &mut ChaCha8Rng) -> Adapter {
+        let (folder, mut dirs) = (&net.folder, ["a", "b"]);
+        let mut other = stand_by(folder, "b");
+        for fault in
+            ["none", "pause", "kill", "stop", "kill the standby", "pause the standby", "both", "stall"]
+        {
+            self.serve(&[&adapter, &other], random.random_range(20..60));
+            let (delay, (old, new)) =
+                (Duration::from_millis(random.random_range(0..30)), (&adapter.process, &other.process));
+            let stalled = if fault == "stall" { net.processes.running() } else { Vec::new() };
+            stalled.iter().skip(1).for_each(|validator| net.processes.pause(*validator));
+            std::thread::scope(|scope| {
+                scope.spawn(|| promote(&other));
+                sleep(delay);
+                match fault {
+                    "pause" => signal(old, Signal::STOP),
+                    "kill" => signal(old, Signal::KILL),
+                    "stop" => signal(old, Signal::TERM),
+                    "kill the standby" => signal(new, Signal::KILL),
+                    "pause the standby" => {
+                        signal(new, Signal::STOP);
+                        promote(&adapter);
+                        signal(new, Signal::CONT);
+                    }
+                    "both" => drop(promote(&adapter)),
+                    _ => sleep(Duration::from_millis(25) * stalled.len() as u32),
+                }
+                stalled.iter().skip(1).for_each(|validator| net.processes.resume(*validator));
+            });
+            match fault {
+                "kill" | "stop" => adapter = (adapter.process.wait(), stand_by(folder, dirs[0])).1,
+                "kill the standby" => other = stand_by(folder, dirs[1]),
+                _ => {}
+            }
+            eventually(|| promote(&other).filter(|reply| reply.status == 200));
+            self.serve(&[&adapter, &other], 0);
+            signal(&adapter.process, Signal::CONT);
+            self.serve(&[&adapter, &other], 20);
+            (adapter, other, dirs) = (other, adapter, [dirs[1], dirs[0]]);
+        }
+        eventually(|| promote(&adapter).filter(|reply| reply.status == 200));
+        self.serve(&[&adapter], 20);
+        adapter
+    }
+
     fn make_trouble(&self, net: &Net, mut adapter: Adapter, random: &mut ChaCha8Rng) -> Adapter {
         let (folder, start) = (&net.folder, |dir| start_adapter(&net.folder, 0, dir));
         for fault in ["back up", "kill", "lose", "kill at the start", "restore", "kill in a stall"] {
@@ -144,6 +191,15 @@ fn copy(folder: &Folder, from: &str, to: &str) {
 
 #[test]
 fn nothing_is_paid_twice_or_reported_falsely_whatever_becomes_of_the_adapter() {
+    compare_with_the_chain(Scene::make_trouble);
+}
+
+#[test]
+fn nothing_is_paid_twice_or_reported_falsely_whatever_comes_during_a_promotion() {
+    compare_with_the_chain(Scene::fail_over);
+}
+
+fn compare_with_the_chain(trouble: impl Fn(&Scene, &Net, Adapter, &mut ChaCha8Rng) -> Adapter) {
     let (net, scene) = (start_net(), &Scene::default());
     let original =
         format!("transfer --from 1 --to 0 --amount {RETURNS_MAX} --tag 8a562c67-ca16-48ba-b074-65581be6f011");
@@ -154,7 +210,7 @@ fn nothing_is_paid_twice_or_reported_falsely_whatever_becomes_of_the_adapter() {
     let stories: BTreeMap<_, _> = std::thread::scope(|scope| {
         let callers = Vec::from_iter((0..CALLERS).map(|caller| scope.spawn(move || scene.pay_on(caller))));
         for seed in 0..2 {
-            adapter = scene.make_trouble(&net, adapter, &mut ChaCha8Rng::seed_from_u64(seed));
+            adapter = trouble(scene, &net, adapter, &mut ChaCha8Rng::seed_from_u64(seed));
             fed.extend(adapter.follow(&mut cursor));
         }
         scene.is_over.store(true, Relaxed);

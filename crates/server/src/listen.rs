@@ -1,4 +1,4 @@
-//! The validator's listening sockets.
+//! Listening sockets.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use socket2::{Domain, Socket, Type};
 
 /// Holds the callers that come at once after a pause.
-const BACKLOG: i32 = 1_024;
+const BACKLOG: i32 = 4_096;
 
 /// `[::]` is every interface of either family, whatever the system's default, and also where it has no IPv6.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
