@@ -163,3 +163,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "An account has used all its names for today, so its named payments are refused until midnight UTC."
+
+      - alert: SwitchyardPaymentsRefused
+        expr: >
+          sum by (instance) (increase(switchyard_lines_refused_total[5m])) > 10
+          > 0.1 * sum by (instance) (increase(switchyard_lines_succeeded_total[5m]))
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger refuses more than one line for every ten that succeed. switchyard_lines_refused_total gives the causes."
+
+      - alert: SwitchyardHoldsExpire
+        expr: >
+          increase(switchyard_holds_expired_total[5m]) > 10
+          > 0.01 * increase(switchyard_lines_succeeded_total[5m])
+        labels: { severity: warning }
+        annotations:
+          summary: "Holds expire unanswered, so some payee is probably down. The payers' adapters show which."

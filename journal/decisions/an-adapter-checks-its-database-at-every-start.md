@@ -28,7 +28,7 @@ Leaving that file unwatched would let a copy of it alone take the database back 
 
 Each start takes as long as reading the database, as a start after a power cut did before. The two expected failures about that delay are gone with the shortcut that they tested, and the known issues keep the delay.
 
-SQLite opens a log for writing even to read it. So a query with `sqlite3` stops a running adapter until its restart. We cannot tell that from a copy, and chose to fail closed.
+SQLite opens a log for writing even to read it. So a query with `sqlite3` stops a running adapter until its restart. We could not tell that from a copy, and chose to fail closed. [A later design](telling-a-reader-from-a-writer.md) can.
 
 inotify does not see another machine's writes to a network file system. A program that writes only during a commit, and keeps the file open afterwards, is noticed only when it closes it.
 

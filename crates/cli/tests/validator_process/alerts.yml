@@ -99,3 +99,19 @@ tests:
           - { labels: '{alertname="SwitchyardDiskLow", severity="warning"}', value: 1 }
           - { labels: '{alertname="SwitchyardCertificateExpiresSoon", severity="warning"}', value: 1 }
           - { labels: '{alertname="SwitchyardClientAuthorityExpires", severity="warning"}', value: 1 }
+
+  - name: payments fail at one network, and only a few at a busier one
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_lines_succeeded_total{instance="a"}', values: 0+100x60 }
+      - { series: 'switchyard_lines_succeeded_total{instance="b"}', values: 0+100000x60 }
+      - { series: 'switchyard_lines_refused_total{instance="a", cause="insufficient_funds"}', values: 0+21x60 }
+      - { series: 'switchyard_lines_refused_total{instance="b", cause="insufficient_funds"}', values: 0+21x60 }
+      - { series: 'switchyard_holds_expired_total{instance="a"}', values: 0+21x60 }
+      - { series: 'switchyard_holds_expired_total{instance="b"}', values: 0+21x60 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardPaymentsRefused", instance="a"}', value: 1 }
+          - { labels: '{alertname="SwitchyardHoldsExpire", instance="a"}', value: 1 }

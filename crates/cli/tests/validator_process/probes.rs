@@ -106,7 +106,8 @@ fn prometheus_accepts_the_metrics_and_the_alerts_fire() {
     let page = validator.net.path().join("metrics");
     fs::write(&page, reply.split_once("\r\n\r\n").unwrap().1).unwrap();
     let cases = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/validator_process/alerts.yml");
-    for arguments in [&["check", "metrics"][..], &["test", "rules", cases]] {
+    let adapters = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/validator_process/adapter-alerts.yml");
+    for arguments in [&["check", "metrics"][..], &["test", "rules", cases, adapters]] {
         let output =
             Command::new("promtool").args(arguments).stdin(fs::File::open(&page).unwrap()).output().unwrap();
         assert!(output.status.success(), "{output:?}");
