@@ -36,6 +36,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A short genesis](decisions/a-short-genesis.md)
 - [A stream for the Python client](decisions/a-stream-for-python.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [A thousand validators](decisions/a-thousand-validators.md)
+- [A warm standby](decisions/a-warm-standby.md)
 - [An adapter checks its database at every start, and watches its files](decisions/an-adapter-checks-its-database-at-every-start.md)
 - [An adapter fails closed](decisions/an-adapter-fails-closed.md)
 - [An adapter's status asks the network](decisions/an-adapter-s-status-asks-the-network.md)
@@ -134,11 +135,13 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Running beside one release](decisions/running-beside-one-release.md)
 - [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
 - [Shortening the manual](decisions/shortening-the-manual.md)
+- [Showing failing payments, and behaving as a server](decisions/showing-failing-payments.md)
 - [Signatures without AVX-512](decisions/signatures-without-avx-512.md)
 - [Slow lines](decisions/slow-lines.md)
 - [Snapshots and restarts with 300 million accounts](decisions/snapshots-of-300-million-accounts.md)
 - [Statements that cost what their rows do](decisions/statements-by-the-row.md)
 - [Tags in payment files](decisions/tags-in-payment-files.md)
+- [Telling a reader of the adapter's database from a writer](decisions/telling-a-reader-from-a-writer.md)
 - [Telling damage from a torn end](decisions/telling-damage-from-a-tear.md)
 - [Tests that can fail](decisions/tests-that-can-fail.md)
 - [The adapter](decisions/adapter.md)
