@@ -55,6 +55,8 @@ pub(crate) struct Chain {
     epochs: RwLock<EpochChain>,
     pub seats: Seats,
     pub directory: Directory,
+    /// The last that was proved. It only spares fetching the pages that have not changed.
+    pub registry: RwLock<Arc<Registry>>,
     /// The checkpoint, or else the genesis.
     root: EpochChain,
     /// The genesis, if there is a checkpoint.
@@ -80,6 +82,7 @@ impl Chain {
             epochs: RwLock::new(root.clone()),
             seats: directory.members(&root).into(),
             directory,
+            registry: RwLock::default(),
             root,
             below_root: network.checkpoint.as_ref().map(|_| EpochChain::new(&network.genesis)),
             recent: RwLock::default(),

@@ -73,6 +73,7 @@ mod parting;
 mod payment_status;
 mod race;
 mod records;
+mod registry;
 mod row;
 mod setback;
 mod sharing;

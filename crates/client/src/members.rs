@@ -107,7 +107,8 @@ impl Client {
 
 async fn ask(client: Client, link: Arc<Link>, floor: Height) -> Result<Backing<Roster>, Setback> {
     let challenge = Challenge::new();
-    let reply = link.api.clone().get_roster(RosterRequest { nonce: challenge.nonce() }).await?.into_inner();
+    let request = RosterRequest { nonce: challenge.nonce(), ..RosterRequest::default() };
+    let reply = link.api.clone().get_roster(request).await?.into_inner();
     let header = challenge.check(&client, &link, &reply.block.unwrap_or_default(), floor).await?;
     link.chain.take_roster(&reply.roster, &header, true).map(Backing::Proof)
 }

@@ -11,12 +11,14 @@ pub(crate) fn suspension_text(account: AccountId, keeper: ValidatorId) -> String
 }
 
 impl Client {
-    /// The members that have yet to resume their accounts after an accepted loss.
+    /// The members that have yet to resume after an accepted loss, as keepers of accounts or as the overseer.
     pub async fn suspended_members(&self) -> Result<ValidatorSet, Error> {
-        match self.latest_header().await?.suspended() {
-            none if none.is_empty() => Ok(none),
-            suspended => Ok(self.roster().await?.keepers(suspended)),
-        }
+        let latest = self.latest_header().await?;
+        let keepers = match latest.suspended() {
+            none if none.is_empty() => none,
+            suspended => self.roster().await?.keepers(suspended),
+        };
+        Ok(keepers.iter().chain(latest.registry().awaited).collect())
     }
 
     /// Those of `accounts` that are suspended, each with the member that must resume it.
@@ -24,7 +26,11 @@ impl Client {
         &self,
         accounts: &[AccountId],
     ) -> Result<Vec<(AccountId, ValidatorId)>, Error> {
-        let suspended = self.latest_header().await?.suspended();
+        let latest = self.latest_header().await?;
+        if let Some(overseer) = latest.registry().awaited {
+            return Ok(accounts.iter().map(|id| (*id, overseer)).collect());
+        }
+        let suspended = latest.suspended();
         if suspended.is_empty() || accounts.is_empty() {
             return Ok(Vec::new());
         }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -113,6 +114,7 @@ impl Action {
                     | Activate(_)
                     | ChangeMembers(_)
                     | PostContact(_)
+                    | Registry(_)
             ),
             Self::Lines(_) | Self::Account { .. } | Self::Import { .. } => false,
         }
@@ -127,7 +129,8 @@ pub enum AccountOrder {
     ResumeCurrency,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshDeserialize)]
+#[borsh(init = open_envelope)]
 pub enum MemberOrder {
     OpenAccount {
         key: PublicKey,
@@ -173,9 +176,44 @@ pub enum MemberOrder {
     ChangeMembers(Box<Approved<MembershipMotion>>),
     /// Replaces the parts that it gives of the member's own record.
     PostContact(Box<Contact>),
+    /// It has the bytes of a [`Self::ImportNames`], and none of its own.
+    Registry(#[borsh(deserialize_with = "no_such_kind")] Box<RegistryOrder>),
+}
+
+fn no_such_kind<T>(_: &mut impl io::Read) -> io::Result<T> {
+    Err(NewerFormat.into())
+}
+
+impl BorshSerialize for MemberOrder {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::OpenAccount { key } => (0u8, key).serialize(writer),
+            Self::FreezeAccount { account, frozen } => (1u8, account, frozen).serialize(writer),
+            Self::RekeyAccount { account, key } => (2u8, account, key).serialize(writer),
+            Self::RekeyValidator { key, possession } => (3u8, key, possession).serialize(writer),
+            Self::Switch(approved) => (4u8, approved).serialize(writer),
+            Self::ChangeOperator(approved) => (5u8, approved).serialize(writer),
+            Self::RekeyValidatorAlone { key, possession } => (6u8, key, possession).serialize(writer),
+            Self::OpenAccounts { key, currency, count } => (7u8, key, currency, count).serialize(writer),
+            Self::SetCurrency(approved) => (8u8, approved).serialize(writer),
+            Self::ImportNames(approved) => (9u8, approved).serialize(writer),
+            Self::Registry(order) => (9u8, order.envelope()).serialize(writer),
+            Self::Activate(approved) => (10u8, approved).serialize(writer),
+            Self::ChangeMembers(approved) => (11u8, approved).serialize(writer),
+            Self::PostContact(contact) => (12u8, contact).serialize(writer),
+        }
+    }
 }
 
 impl MemberOrder {
+    fn open_envelope(&mut self) {
+        if let Self::ImportNames(envelope) = self
+            && let Some(order) = RegistryOrder::inside(envelope)
+        {
+            *self = order.into();
+        }
+    }
+
     pub fn rekey_validator(network: &NetworkId, member: ValidatorId, key: &SecretKey) -> Self {
         let possession = key.sign(&Context::new(Purpose::Possession, network), &encode(&member));
         Self::RekeyValidator { key: key.public_key(), possession }

@@ -10,6 +10,7 @@ pub enum OrderSubject {
     Seat(ValidatorId),
     MemberKey(ValidatorId, Role),
     Issuer(CurrencyId),
+    Overseer,
     /// With the parts of the record that the order gives.
     Record(ValidatorId, [bool; 4]),
     Freeze(AccountId),
@@ -80,6 +81,14 @@ impl OrderProof {
                 Some(StandingOrder::Dismiss { currency, successor })
             }
             _ => None,
+        }
+    }
+
+    /// What a loss keeps of it, if it is a motion on the overseer.
+    pub fn appointment(&self) -> Option<StandingOrder> {
+        let MemberOrder::Registry(order) = self.order()?.1 else { return None };
+        match order.motion()?.change {
+            RegistryChange::Overseer { member } => Some(StandingOrder::Oversee { overseer: member }),
         }
     }
 
@@ -173,6 +182,9 @@ fn subject_of(entry: &Entry) -> Option<OrderSubject> {
             Some(OrderSubject::MemberKey(*member, Role::Validator))
         }
         MemberOrder::ChangeOperator(its) => Some(OrderSubject::MemberKey(its.motion.member, Role::Operator)),
+        MemberOrder::Registry(its) => {
+            matches!(its.motion()?.change, RegistryChange::Overseer { .. }).then_some(OrderSubject::Overseer)
+        }
         MemberOrder::PostContact(its) => {
             let Contact { peer, api, api_certificates: servers, client_certificates: clients } = &**its;
             let parts = [peer.is_some(), api.is_some(), servers.is_some(), clients.is_some()];

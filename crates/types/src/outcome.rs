@@ -14,7 +14,7 @@ pub enum Outcome {
     InsufficientFunds,
     /// The payee, or another account that is named, does not exist.
     UnknownAccount,
-    /// One of the accounts is frozen.
+    /// One of the accounts is frozen, or the overseer has restricted it.
     Frozen,
     /// The amount is zero.
     ZeroAmount,
@@ -22,7 +22,7 @@ pub enum Outcome {
     Opened(AccountId),
     /// The key is unsafe or invalid, or is already a validator's.
     WeakKey,
-    /// The account is another member's.
+    /// The account is another member's, or the order is for the overseer to give.
     NotHeld,
     /// The member has had its share of accounts or keys.
     LedgerFull,
@@ -78,7 +78,7 @@ pub enum Outcome {
     NotIssuer,
     /// The currency's supply would not fit 64 bits.
     SupplyFull,
-    /// A loss has been accepted, and the issuer has not resumed the currency, or an account's member has not resumed.
+    /// A loss has been accepted, and the issuer has not resumed the currency, or an account's member or the overseer has not resumed.
     Paused,
 }
 

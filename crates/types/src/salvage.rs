@@ -32,12 +32,16 @@ pub enum StandingOrder {
         currency: CurrencyId,
         successor: AccountId,
     },
+    /// A motion has named this overseer, or none. This takes version 5.
+    Oversee {
+        overseer: Option<ValidatorId>,
+    },
 }
 
 impl StandingOrder {
     /// The first version in which a loss keeps it.
     pub fn version(&self) -> FormatVersion {
-        if let Self::Dismiss { .. } = self { FormatVersion::V5 } else { FormatVersion::V4 }
+        if let Self::Dismiss { .. } | Self::Oversee { .. } = self { FormatVersion::V5 } else { FormatVersion::V4 }
     }
 }
 

@@ -9,6 +9,8 @@ from formats.basics import H, u32
 from formats.writer import OPERATIONS, OUTCOMES, Deal, Line, actor
 from kinds import Parsed, Scope
 
+ENVELOPE = b"\xff" * 8 + bytes(33)  # The motion of order 9 that announces an order on the registry
+
 
 class Reader:
     def __init__(self, data: bytes) -> None:
@@ -125,6 +127,8 @@ class Reader:
                 o.exponent = self.u8()
                 o.issuer = self.u16()
                 o.key = self.hash()
+            case 9 if self.take(41) == ENVELOPE:
+                return Reader(self.take(66 * self.u32())).registry_order()
             case 10:
                 o.purpose, o.number, o.version, o.threshold = 11, self.u64(), self.u8(), self.option(self.u8)
             case 11:
@@ -140,6 +144,18 @@ class Reader:
                 raise ValueError(f"order {o.kind} is not modelled")
         if hasattr(o, "purpose"):
             o.motion, o.approvals = self.data[start : self.at], self.approvals()
+        return o
+
+    def registry_order(self) -> Parsed:
+        o = Parsed(kind=9, what=self.u8(), approvals=None)
+        match o.what:
+            case 0:
+                o.purpose, o.number, o.change = 14, self.u64(), self.u8()
+                o.member = self.option(self.u16)
+                o.motion, o.approvals = self.data[1 : self.at], self.approvals()
+            case 1:
+                kind = self.u8()
+                o.target, o.stops = (kind, self.int(2 if kind else 4)), (self.u8(), self.u8())
         return o
 
     def submission(self) -> Parsed:

@@ -149,6 +149,7 @@ class Epochs(Orders):
         if new.version >= 4:
             self.last_loss = self.height
             self.keep(self.salvage(h), new)
+        self.awaits_overseer |= self.overseer in self.config.members
         if max(self.config.version, new.loss.version or 0) >= 5:
             self.suspended, self.awaited = set(range(len(new.validators))), set(new.members)
             self.last_suspension = self.height
@@ -178,6 +179,8 @@ class Epochs(Orders):
                 x = self.state.get(key := ("currency", o["currency"]))
                 if x and x.issuer is not None and x.issuer < o["successor"]:
                     self.change(key, issuer=None)
+            elif kind == "oversee":
+                self.appoint(o["overseer"], True)
             elif kind != "post" and (x := self.state.get(o["account"])) and self.carer(x.member) == member:
                 self.change(
                     o["account"],

@@ -57,6 +57,7 @@ class Lines(Operations):
                     " S7 guides/payment-files" * (end - k > 1)
                     + " S9" * ("paused" in (got, wanted))
                     + " guides/paying" * ("frozen" in (got, wanted))
+                    + " S13" * ("frozen" in (got, wanted) and bool(self.restrictions))
                     + " reference/limits" * (wanted == "deadline_too_far")
                 )
                 self.report(

@@ -5,7 +5,8 @@ from __future__ import annotations
 import formats as F
 from formats.writer import Line
 from kinds import Parsed
-from model.state import MEMORY, MONTH, NO_LABELS, DealState, Hold, State
+from model.registry import Registry
+from model.state import MEMORY, MONTH, NO_LABELS, DealState, Hold
 
 
 def labels_of(line: Line) -> tuple[str, bytes | None, bytes | None, bool]:
@@ -18,13 +19,17 @@ def relabels(line: Line, x: Hold) -> bool:
     return x.version >= 4 and (line.ref not in ("", x.labels[0]) or labels_of(line)[1:] not in allowed)
 
 
-class Operations(State):
+class Operations(Registry):
+    def is_barred(self, line: Line) -> bool:
+        ends = (line.frm, -1), (line.to, 1)
+        return any(self.frozen(a) or self.is_stopped(a, net) for a, net in ends)
+
     def payable(self, line: Line) -> str | None:
         if not self.account(line.to):
             return "unknown_account"
         if not line.amount:
             return "zero_amount"
-        if self.frozen(line.frm) or self.frozen(line.to):
+        if self.is_barred(line):
             return "frozen"
         if self.account(line.frm).currency != self.account(line.to).currency:
             return "wrong_currency"
@@ -91,7 +96,7 @@ class Operations(State):
             return self.end_hold(line.hold, "rejected")
         if not line.amount:
             return "zero_amount"
-        if self.frozen(line.frm) or self.frozen(line.to):
+        if self.is_barred(line):
             return "frozen"
         if self.currency(line.frm).paused or self.is_suspended(line.frm) or self.is_suspended(line.to):
             return "paused"
@@ -158,7 +163,7 @@ class Operations(State):
             return "already_joined"
         if not all(map(self.account, parties)):
             return "unknown_account"
-        if any(map(self.frozen, parties)):
+        if any(self.frozen(a) or self.is_stopped(a, net) for a, net in parties.items()):
             return "frozen"
         if any(
             sum(net for b, net in parties.items() if self.account(b).currency == self.account(a).currency)
@@ -204,7 +209,7 @@ class Operations(State):
             return "not_issuer"
         if not line.amount:
             return "zero_amount"
-        if self.frozen(line.frm):
+        if self.frozen(line.frm) or self.is_stopped(line.frm, -1):
             return "frozen"
         if self.is_suspended(line.frm) or self.issuers_wait():
             return "paused"

@@ -10,12 +10,13 @@ from formats.writer import GOOD
 from kinds import Parsed
 from model.keys import Keys
 from model.names import Names, is_claim
+from model.registry import Registry
 from model.state import Account, Currency
 
 RESUME = 2**32 - 1  # Thawing this number ends a suspension.
 
 
-class Orders(Names, Keys):
+class Orders(Names, Keys, Registry):
     def retire(self, o: Parsed) -> None:
         self.successors[o.member] = o.change
         self.put("frozen members", tuple(sorted(m for m in self.successors if self.carer(m) is None)))
@@ -66,7 +67,7 @@ class Orders(Names, Keys):
                     f"name {label!r} of {a} is used again or out of order",
                 )
                 cuts.append((self.height, job, total, first + count, entry))
-            for line in s.lines * bool(self.suspended):
+            for line in s.lines * bool(self.suspended or self.awaits_overseer):
                 e(
                     "guides/settling S9",
                     not self.is_suspended(F.actor(line)),
@@ -112,6 +113,8 @@ class Orders(Names, Keys):
                 len(good) >= F.quorum(len(self.config.members), "byzantine"),
                 "a motion is carried without a quorum",
             )
+        if o.kind == 9:
+            return self.registry_order(entry, member)
         if o.kind in (0, 7):
             return (
                 "weak_key"
@@ -162,7 +165,9 @@ class Orders(Names, Keys):
         self.suspended -= own
         if not self.issuers_wait():
             self.awaited = set()
-        return "settled" if own else "lapsed"
+        if is_awaited := self.awaits_overseer and member == self.overseer:
+            self.awaits_overseer = False
+        return "settled" if own or is_awaited else "lapsed"
 
     def open_accounts(self, entry: Parsed, member: int, count: int) -> str:
         first, o = self.state["count"], entry.sub.order

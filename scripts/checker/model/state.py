@@ -55,6 +55,7 @@ class State:
         self.suspended = set()  # By the member that opened the accounts
         self.awaited = set()  # The members at the last loss, until a quorum of them has resumed
         self.last_suspension = 0
+        self.overseer, self.awaits_overseer, self.restrictions = None, False, {}
         self.ordered = {}  # The newest key that each validator and operator has ordered
         # For an account and a key, the time of the block in which it gave that up or got it back, in this generation
         self.given_up, self.returned = {}, {}
@@ -109,7 +110,8 @@ class State:
 
     def is_suspended(self, a: int) -> bool:
         x = self.account(a)
-        return bool(x) and x.member in self.suspended and self.carer(x.member) is not None
+        is_listed = bool(x) and x.member in self.suspended and self.carer(x.member) is not None
+        return is_listed or (bool(x) and self.awaits_overseer)
 
     def issuers_wait(self) -> bool:
         present = self.awaited & set(self.config.members)

@@ -99,6 +99,11 @@ impl Adapter {
     }
 
     fn require_resumed(&self, latest: &Header) -> Result<()> {
+        if let Some(overseer) = latest.registry().awaited {
+            return Err(Kind::Paused.because(format!(
+                "all accounts have been suspended since a loss, until the overseer, member {overseer}, runs `switchyard member resume`"
+            )));
+        }
         match latest.suspended().contains(self.options.member) {
             true => Err(Kind::Paused.because(
                 "this member's accounts have been suspended since a loss, until it runs `switchyard member resume`",

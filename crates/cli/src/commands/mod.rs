@@ -26,6 +26,7 @@ mod old_names;
 mod operator;
 mod order;
 mod outcome;
+mod overseer;
 mod receipt;
 mod recover;
 mod redeem;
@@ -74,6 +75,7 @@ pub enum Command {
     Validator(validator::Args),
     Operator(operator::Args),
     Member(member::Args),
+    Overseer(overseer::Args),
     Order(order::Args),
     Submit(submit::Args),
     Statement(statement::Args),
@@ -119,6 +121,7 @@ impl Command {
             Self::Validator(args) => block_on(validator::run(args)),
             Self::Operator(args) => block_on(operator::run(args)),
             Self::Member(args) => block_on(member::run(args)),
+            Self::Overseer(args) => block_on(overseer::run(args)),
             Self::Order(args) => block_on(order::run(args)),
             Self::Submit(args) => block_on_threads(submit::threads(), submit::run(args)),
             Self::Statement(args) => block_on(statement::run(args, json)),

@@ -18,7 +18,7 @@ use crate::user::sending::{earlier_run, send, send_signed};
 use crate::user::signing::{OperatorOptions, live_generation};
 use crate::user::values;
 use crate::user::values::show_time;
-use crate::user::{carried, currencies, opened};
+use crate::user::{carried, currencies, opened, registry};
 
 const CROWDED_PAUSE: Duration = Duration::from_millis(500);
 
@@ -115,6 +115,11 @@ impl OrderOptions {
 
     pub fn is_offline(&self) -> bool {
         self.sign_to.is_some()
+    }
+
+    /// The network, unless the order is signed offline.
+    pub fn online(&self) -> Result<Option<Client>, Failure> {
+        (!self.is_offline()).then(|| self.net.connect()).transpose()
     }
 
     /// The network, and the member that gives the order with its operator key.
@@ -293,6 +298,7 @@ async fn check(
         MemberOrder::ChangeOperator(approved) => {
             operator::require_open(client, &approved.motion, &client.latest_header().await?).await
         }
+        MemberOrder::Registry(order) => registry::require_fit(client, member, order).await,
         MemberOrder::ChangeMembers(approved) => member::require_ready(client, &approved.motion).await,
         MemberOrder::Activate(approved) => {
             upgrade::require_open(client, &approved.motion, &client.latest_header().await?).await

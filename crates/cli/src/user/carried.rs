@@ -14,6 +14,7 @@ pub fn motion_of(order: &MemberOrder) -> Option<(u64, Vec<u8>)> {
         MemberOrder::SetCurrency(approved) => Some((approved.motion.number, encode(&approved.motion))),
         MemberOrder::Activate(approved) => Some((approved.motion.number, encode(&approved.motion))),
         MemberOrder::ChangeMembers(approved) => Some((approved.motion.number, encode(&approved.motion))),
+        MemberOrder::Registry(order) => order.motion().map(|motion| (motion.number, encode(motion))),
         _ => None,
     }
 }

@@ -19,6 +19,7 @@ pub mod order_file;
 pub mod payment;
 pub mod payment_file;
 pub mod receipts;
+pub mod registry;
 pub mod rows;
 pub mod sending;
 pub mod signing;

@@ -302,6 +302,7 @@ pub fn describe_order(order: &MemberOrder) -> String {
             format!("submits the motion to {}", describe_membership_motion(&approved.motion))
         }
         MemberOrder::PostContact(contact) => format!("posts {}", describe_contact(contact)),
+        MemberOrder::Registry(order) => super::registry::describe_registry_order(order),
         MemberOrder::ImportNames(_) => "import the old names".into(),
         MemberOrder::SetCurrency(approved) => {
             format!("submits the motion to {}", describe_currency_motion(&approved.motion))

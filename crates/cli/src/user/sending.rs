@@ -91,10 +91,11 @@ pub async fn send_as(
     Ok(if manner.is_retry { summary } else { of_first_try(client, &job, summary).await })
 }
 
-/// Says whom a payment waits for, if it has met a suspension or a pause.
+/// Says whom a payment waits for, if it has met a suspension, a pause or a restriction.
 async fn explained(client: &Client, receipt: Confirmation) -> Summary {
     let mut lines = receipt.entry().submission.content.lines().zip(receipt.outcomes());
-    let cause = match lines.find(|(_, outcome)| **outcome == Outcome::Paused) {
+    let cause = match lines.find(|(_, outcome)| matches!(outcome, Outcome::Paused | Outcome::Frozen)) {
+        Some((line, Outcome::Frozen)) => client.with_timeout(RECEIPT_WAIT).explain_restriction(line).await,
         Some((line, _)) => Some(client.with_timeout(RECEIPT_WAIT).explain_pause(line).await),
         None => None,
     };

@@ -92,11 +92,16 @@ impl Doomed {
     }
 
     pub fn restore_and_recover(&mut self, restored: &[u16]) {
+        self.recover_with(restored, "");
+    }
+
+    /// The `options` are for `recover propose`.
+    pub fn recover_with(&mut self, restored: &[u16], options: &str) {
         self.restore(restored);
         let (folder, (paid, time)) = (&self.net.folder, &self.backed_up);
         await_stall_from(folder, restored, paid);
         std::fs::remove_file(folder.path("decision.json")).ok();
-        folder.run("recover propose decision.json --accept-loss").done();
+        folder.run(format!("recover propose decision.json --accept-loss {options}").trim_end()).done();
         approve(folder, "recover approve decision.json");
         let (paid, time) = (paid.clone(), *time);
         self.kept = crate::decisions::submit(self, "decision.json")["height"].take();

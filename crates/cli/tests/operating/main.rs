@@ -22,6 +22,7 @@ mod old_jobs;
 mod old_machines;
 mod old_settlements;
 mod overload;
+mod oversight;
 mod recovery;
 mod relays;
 mod rolling;

@@ -34,6 +34,7 @@ pub enum Purpose {
     Activation = 11,
     Membership = 12,
     Application = 13,
+    Registry = 14,
     Witness = 32,
     Freshness = 33,
 }

@@ -90,7 +90,7 @@ impl State {
 
     pub fn redeem(&mut self, transfer: &Transfer) -> Verdict {
         let id = self.issued_by(transfer.from)?;
-        self.check_parties(transfer)?;
+        self.check_ends(transfer, 0)?;
         self.check_issuer_resumed(transfer.from)?;
         self.check_funds(transfer)?;
         self.currency_mut(id).supply -= transfer.amount;

@@ -264,6 +264,14 @@ impl<'a> Cutter<'a> {
                 })
             }
             MemberOrder::PostContact(ref contact) => state.post_contact(member, contact, stamp.time)?,
+            MemberOrder::Registry(_) if !state.follows(FormatVersion::V5) => Outcome::Lapsed,
+            MemberOrder::Registry(ref order) => match &**order {
+                RegistryOrder::Move(approved) => {
+                    let weighed = state.weigh_registry_motion(&approved.motion)?;
+                    self.vote_on(member, approved, weighed, State::carry_registry_motion)
+                }
+                order => state.obey_registry_order(member, order)?,
+            },
             MemberOrder::SetCurrency(ref approved) => {
                 let weighed = state.weigh_currency(&approved.motion)?;
                 let index = self.block.entries.transfers() as u32;
@@ -349,6 +357,7 @@ impl<'a> Cutter<'a> {
         };
         header.set_rollout(&governance.rollout);
         header.set_roster(&outline.added.members.mark);
+        header.set_registry(&outline.added.members.registry_mark);
         header.set_suspended(&self.state.suspended());
         if let Some(deadline) = self.state.holds.next_deadline() {
             header.set_due(deadline);

@@ -26,6 +26,7 @@ mod lines;
 mod members;
 mod memo;
 mod names;
+mod oversight;
 mod pages;
 mod prepare;
 mod reads;

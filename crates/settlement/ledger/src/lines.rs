@@ -108,10 +108,18 @@ impl State {
     /// The payer, if some money may go from it to the payee.
     #[inline(always)]
     pub fn check_parties(&self, transfer: &Transfer) -> Result<HolderCell, Outcome> {
+        self.check_ends(transfer, transfer.amount)
+    }
+
+    /// The same, if the payee gains only this `credit`.
+    #[inline(always)]
+    pub fn check_ends(&self, transfer: &Transfer, credit: u64) -> Result<HolderCell, Outcome> {
         let parties = self.accounts.holder(transfer.from).zip(self.accounts.holder(transfer.to));
         let (payer, payee) = parties.ok_or(Outcome::UnknownAccount)?;
         require(transfer.amount > 0, Outcome::ZeroAmount)?;
         require(!self.is_frozen(payer) && !self.is_frozen(payee), Outcome::Frozen)?;
+        require(!self.is_restricted(transfer.from, payer, -i128::from(transfer.amount)), Outcome::Frozen)?;
+        require(!self.is_restricted(transfer.to, payee, credit.into()), Outcome::Frozen)?;
         require(payer.currency == payee.currency, Outcome::WrongCurrency).map(|()| payer)
     }
 

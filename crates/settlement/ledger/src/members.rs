@@ -1,4 +1,4 @@
-//! The roster as the state holds it, and the orders that change it.
+//! The roster and the registry as the state holds them, and the orders that change the roster.
 
 use std::sync::Arc;
 
@@ -13,21 +13,48 @@ use crate::state::State;
 
 const PIECE: HashDomain = HashDomain::new("switchyard 1 roster piece");
 
-/// A large network's roster fills several pieces of a snapshot. Only their hashes are encoded with the outline, so no block
-/// hashes the roster again.
+/// A large network's roster fills several pieces of a snapshot, and each page of the registry is one more. Only their hashes are
+/// encoded with the outline, so no block hashes the roster again.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Members {
     pieces: Vec<Digest>,
+    /// How many of those are the roster's.
+    #[borsh(skip)]
+    roster_pieces: usize,
     #[borsh(skip)]
     pub roster: Arc<Roster>,
     #[borsh(skip)]
     pub mark: RosterMark,
+    #[borsh(skip)]
+    pub registry: Arc<Registry>,
+    #[borsh(skip)]
+    pub registry_mark: RegistryMark,
 }
 
 impl Members {
-    pub fn new(roster: Roster) -> Self {
-        let pieces = encode(&roster).chunks(PIECE_BYTES_MAX).map(|piece| PIECE.hash(piece)).collect();
-        Self { pieces, mark: roster.mark(), roster: roster.into() }
+    fn set_roster(&mut self, roster: Roster) {
+        let pieces = Vec::from_iter(encode(&roster).chunks(PIECE_BYTES_MAX).map(|piece| PIECE.hash(piece)));
+        let replaced = std::mem::replace(&mut self.roster_pieces, pieces.len());
+        self.pieces.splice(..replaced, pieces);
+        (self.mark, self.roster) = (roster.mark(), roster.into());
+    }
+
+    fn amend_registry(&mut self, amend: impl FnOnce(&mut Registry)) {
+        amend(Arc::make_mut(&mut self.registry));
+        self.pieces.splice(self.roster_pieces.., self.registry.page_digests());
+        self.registry_mark = self.registry.mark();
+    }
+
+    /// Fills in what an outline leaves out, from all the `pieces` that it [has](Self::has_piece).
+    pub fn restored(&self, pieces: &[Vec<u8>]) -> Option<Self> {
+        let of_roster = pieces.iter().zip(&self.pieces).take_while(|(piece, hash)| PIECE.hash(piece) == **hash);
+        let ((roster, pages), mut members) = (pieces.split_at(of_roster.count()), Self::default());
+        if !roster.is_empty() {
+            members.set_roster(borsh::from_slice(&roster.concat()).ok()?);
+        }
+        let registry = Registry::default().with_pages(pages)?;
+        members.amend_registry(|its| *its = registry);
+        Some(members)
     }
 
     pub fn piece_count(&self) -> usize {
@@ -35,11 +62,14 @@ impl Members {
     }
 
     pub fn piece(&self, number: usize) -> Vec<u8> {
+        if let Some(page) = number.checked_sub(self.roster_pieces) {
+            return self.registry.page(page);
+        }
         encode(&*self.roster).chunks(PIECE_BYTES_MAX).nth(number).expect("each hash has its piece").to_vec()
     }
 
     pub fn has_piece(&self, number: usize, piece: &[u8]) -> bool {
-        self.pieces[number] == PIECE.hash(piece)
+        [PIECE, REGISTRY_PAGE].iter().any(|domain| self.pieces[number] == domain.hash(piece))
     }
 }
 
@@ -47,6 +77,11 @@ impl Ledger {
     /// The roster at the certified height.
     pub fn roster(&self) -> Arc<Roster> {
         self.certified_version().outline.added.members.roster.clone()
+    }
+
+    /// The registry at the certified height.
+    pub fn registry(&self) -> Arc<Registry> {
+        self.certified_version().outline.added.members.registry.clone()
     }
 }
 
@@ -69,7 +104,16 @@ impl State {
     pub fn amend_roster(&mut self, amend: impl FnOnce(&mut Roster)) {
         let mut roster = Roster::clone(&self.added.members.roster);
         amend(&mut roster);
-        self.added.members = Members::new(roster).into();
+        Arc::make_mut(&mut self.added.members).set_roster(roster);
+    }
+
+    #[inline]
+    pub fn registry(&self) -> &Registry {
+        &self.added.members.registry
+    }
+
+    pub fn amend_registry(&mut self, amend: impl FnOnce(&mut Registry)) {
+        Arc::make_mut(&mut self.added.members).amend_registry(amend);
     }
 
     pub fn post_contact(&mut self, member: ValidatorId, contact: &Contact, now: Timestamp) -> Verdict {

@@ -131,6 +131,11 @@ impl Ledger {
         self.check_readable(height).map(|()| self.version(height).outline.added.members.roster.clone())
     }
 
+    /// The registry at a recent height.
+    pub fn registry_at(&self, height: Height) -> Result<Arc<Registry>, ReadError> {
+        self.check_readable(height).map(|()| self.version(height).outline.added.members.registry.clone())
+    }
+
     /// The record of a hold, a deal or a [share](share_id) at a recent height, with its proof. None if it has not
     /// begun, or its end has left memory.
     pub fn hold(&self, id: &Digest, height: Height) -> Result<Option<(HoldRecord, HoldProof)>, ReadError> {

@@ -12,7 +12,6 @@ use switchyard_types::*;
 use crate::Ledger;
 use crate::accounts::Words;
 use crate::key_changes::KeyChangeBounds;
-use crate::members::Members;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage, Quota};
 use crate::pages::{Page, SLAB_PAGES, put_in_one_slab};
@@ -33,8 +32,8 @@ struct Assembly {
     pages: BTreeMap<u32, Page>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
     open_name_page: NamePage,
-    /// As much of its encoding as has come.
-    roster: Vec<u8>,
+    /// Its pieces so far, and then the registry's.
+    roster: Vec<Vec<u8>>,
 }
 
 impl Assembly {
@@ -68,7 +67,7 @@ impl Assembly {
                 (page.digest() == self.outline.added.book.digest).then(|| self.open_name_page = page)
             }
             Part::Roster(nth) => {
-                self.outline.added.members.has_piece(nth, piece).then(|| self.roster.extend(piece))
+                self.outline.added.members.has_piece(nth, piece).then(|| self.roster.push(piece.into()))
             }
             _ => self.check_page(number, piece).map(|page| _ = self.pages.insert(number, page)),
         }
@@ -139,9 +138,7 @@ impl Restorer {
         let (is_complete, missing) = (self.is_complete(), PieceError::Missing { piece: self.next_piece });
         let Assembly { mut outline, pages, ids, open_name_page, roster, .. } =
             self.assembly.filter(|_| is_complete).ok_or(missing)?;
-        if !roster.is_empty() {
-            outline.added.members = Members::new(borsh::from_slice(&roster).map_err(|_| missing)?).into();
-        }
+        outline.added.members = outline.added.members.restored(&roster).ok_or(missing)?.into();
         let mut pages = pages.into_values();
         let of_tables = Table::ALL.map(|table| pages.by_ref().take(outline.pages(table)).collect());
         let ((accounts, holds), ids) = parallel::join(

@@ -29,7 +29,9 @@ impl State {
                 }
                 StandingOrder::Post(_) => {}
                 StandingOrder::Dismiss { currency, successor } => self.dismiss_issuer(currency, successor),
+                StandingOrder::Oversee { overseer } => self.appoint(overseer, true),
             }
         }
+        self.await_overseer();
     }
 }

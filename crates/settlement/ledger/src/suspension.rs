@@ -33,7 +33,8 @@ impl State {
     /// The accounts of a member that has left without a successor are frozen, and suspended only once they have one.
     #[inline]
     pub fn is_suspended(&self, holder: HolderCell) -> bool {
-        self.governance.suspension.members.contains(holder.member) && self.has_keeper(holder.member)
+        self.oversight().is_awaited
+            || self.governance.suspension.members.contains(holder.member) && self.has_keeper(holder.member)
     }
 
     /// A number that a loss has retired has no accounts, and no keeper either.
@@ -42,7 +43,7 @@ impl State {
     }
 
     pub fn may_suspend_anybody(&self) -> bool {
-        !self.governance.suspension.members.is_empty()
+        self.oversight().is_awaited || !self.governance.suspension.members.is_empty()
     }
 
     pub fn suspended(&self) -> ValidatorSet {
@@ -62,8 +63,12 @@ impl State {
     }
 
     pub fn resume_member(&mut self, member: ValidatorId) -> Verdict {
+        let is_awaited = self.oversight().awaited() == Some(member);
+        if is_awaited {
+            self.appoint(Some(member), false);
+        }
         let (roster, before) = (&self.added.members.roster, self.governance.suspension.members);
-        require(roster.keepers(before).contains(member), Outcome::Lapsed)?;
+        require(is_awaited || roster.keepers(before).contains(member), Outcome::Lapsed)?;
         let stays = |other: &ValidatorId| {
             roster.keeper(*other).is_none_or(|keeper| keeper != member && self.has_keeper(*other))
         };

@@ -39,7 +39,7 @@ pub fn freeze_for((member, order): &Order) -> Option<(AccountId, Order)> {
         StandingOrder::Freeze { account } | StandingOrder::Rekey { account, .. } => {
             Some((account, (*member, StandingOrder::Freeze { account })))
         }
-        StandingOrder::Post(_) | StandingOrder::Dismiss { .. } => None,
+        StandingOrder::Post(_) | StandingOrder::Dismiss { .. } | StandingOrder::Oversee { .. } => None,
     }
 }
 
@@ -78,6 +78,8 @@ pub fn order_text((member, order): &Order) -> String {
         StandingOrder::Post(record) => format!("member {member} has posted {}", serde_json::json!(record)),
         StandingOrder::Freeze { account } => format!("account {account} is frozen"),
         StandingOrder::Rekey { account, key } => format!("account {account} has the key {key}"),
+        StandingOrder::Oversee { overseer: Some(overseer) } => format!("member {overseer} is the overseer"),
+        StandingOrder::Oversee { overseer: None } => "the network has no overseer".into(),
         StandingOrder::Dismiss { currency, successor } => format!(
             "currency {currency} has lost its issuer to account {successor}. That account is undone, so repeat the motion"
         ),

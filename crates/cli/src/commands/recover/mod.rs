@@ -70,6 +70,9 @@ enum Step {
         /// sign that too
         #[arg(long, value_name = "M", value_delimiter = ',', requires = "accept_loss")]
         keep_seat: Vec<ValidatorId>,
+        /// The overseer, if a lost motion has named it and the draft does not keep that. Nothing settles until it has resumed
+        #[arg(long, value_name = "M", requires = "accept_loss")]
+        overseer: Option<ValidatorId>,
         #[command(flatten)]
         retiring: Retiring,
         #[command(flatten)]
@@ -208,7 +211,8 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
          orders      later orders and motions, such as freezes, new keys and posts, are undone unless listed as kept\n\
          currencies  each that has an issuer is paused until the issuer resumes it\n\
-         members     from version 5 on, each one's accounts are suspended until it runs `member resume`"
+         members     from version 5 on, each one's accounts are suspended until it runs `member resume`\n\
+         overseer    if there is one, nothing settles until it has resumed. One that a lost motion has named must be listed as kept"
     );
     if !generations.is_empty() {
         let marks: Vec<_> = generations.iter().map(ToString::to_string).collect();
@@ -269,7 +273,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, trust_backups, next_account, keep_seat, retiring, asking } => {
+        Step::Propose { file, accept_loss, trust_backups, next_account, keep_seat, overseer, retiring, asking } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client, &LostChains::default()).await?;
             if accept_loss && !trust_backups && !findings.has_quorum() {
@@ -281,9 +285,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             {
                 findings = asking.findings(&client, &LostChains::default()).await?;
             }
-            let findings = findings.keeping_seats(&keep_seat);
+            let findings = findings.keeping_seats(&keep_seat).naming_overseer(overseer);
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_seats_of_leavers(&decision)?;
+            findings.require_overseer_named(&decision)?;
             findings.require_sound(&decision)?;
             asking.outside.require_kept((&client, asking.net.timeout), &findings.epochs, &decision).await?;
             findings.require_risk_taken(&decision)?;

@@ -53,7 +53,7 @@ pub fn render(status: &Status) -> String {
     }
     if let Some(members @ [_, ..]) = status.suspended.as_deref() {
         lines.push(format!(
-            "SUSPENDED {}: their accounts cannot pay until they run `member resume`",
+            "SUSPENDED {}: their accounts cannot pay until they run `member resume`, and nobody's can before an overseer has",
             list(members)
         ));
     }

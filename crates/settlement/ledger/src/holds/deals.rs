@@ -31,6 +31,8 @@ impl State {
             deal.parties.iter().map(|party| self.accounts.holder(party.account)).collect();
         let holders = holders.ok_or(Outcome::UnknownAccount)?;
         require(holders.iter().all(|holder| !self.is_frozen(*holder)), Outcome::Frozen)?;
+        let mut parties = holders.iter().zip(&deal.parties);
+        require(!parties.any(|(holder, its)| self.is_restricted(its.account, *holder, its.net)), Outcome::Frozen)?;
         let mut sums = [0; CURRENCIES_MAX];
         for (holder, party) in holders.iter().zip(&deal.parties) {
             sums[usize::from(holder.currency.0)] += party.net;

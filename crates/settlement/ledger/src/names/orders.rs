@@ -25,7 +25,8 @@ fn purpose_of(order: &MemberOrder) -> usize {
         | Activate(_)
         | ChangeMembers(_)
         | PostContact(_)
-        | ImportNames(_) => 2,
+        | ImportNames(_)
+        | Registry(_) => 2,
     }
 }
 

@@ -20,6 +20,7 @@ mod membership;
 mod model;
 mod name_limits;
 mod names;
+mod oversight;
 mod payments;
 mod random_runs;
 mod receipts;

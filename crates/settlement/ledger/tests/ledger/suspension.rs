@@ -8,12 +8,12 @@ use crate::chain::*;
 use crate::currencies::set_currency;
 use crate::names::restart;
 
-fn lose(chain: &mut Chain, undone: Undone) {
+pub fn lose(chain: &mut Chain, undone: Undone) {
     chain.execute_undoing(undone);
     chain.commit(1);
 }
 
-fn resume(chain: &mut Chain, member: u16) -> Outcome {
+pub fn resume(chain: &mut Chain, member: u16) -> Outcome {
     chain.obey(member, MemberOrder::RESUME)
 }
 
@@ -21,12 +21,12 @@ fn suspended(chain: &Chain) -> Vec<u16> {
     chain.ledger.certified().suspended().iter().map(|member| member.0).collect()
 }
 
-fn issue(chain: &mut Chain, label: &str, issuer: u32) -> Submission {
+pub fn issue(chain: &mut Chain, label: &str, issuer: u32) -> Submission {
     named(chain.lines(&[Line::new(Operation::Issue, transfer(issuer, 1, 5))]), label, 0, 0)
 }
 
 /// A hold from `payer` to `payee`, as the lines that accept it and that reject it.
-fn answers(chain: &mut Chain, payer: u32, payee: u32) -> [Line; 2] {
+pub fn answers(chain: &mut Chain, payer: u32, payee: u32) -> [Line; 2] {
     let placing = chain.lines(&[hold(payer, payee, 5, chain.in_seconds(60))]);
     assert_eq!(chain.outcome(&placing), Held);
     let hold = hold_id(chain.terms().generation.unwrap(), AccountId(payer), placing.content.id, 0);
@@ -103,7 +103,7 @@ fn after_a_loss_in_version_4() -> Chain {
     chain
 }
 
-fn make_activation_due(chain: &mut Chain) {
+pub fn make_activation_due(chain: &mut Chain) {
     let activation = Activation { number: 0, version: FormatVersion::V5, threshold: Some(Threshold::Most) };
     assert_eq!(chain.obey(0, MemberOrder::Activate(chain.approved(activation, 3))), Settled);
     for (validator, member) in (0..).map(ValidatorId).zip(chain.genesis.members.clone()) {

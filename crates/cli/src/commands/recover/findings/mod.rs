@@ -65,6 +65,8 @@ pub struct Findings {
     orders: Vec<super::orders::Step>,
     /// The leavers whom the drafter wants back.
     kept_seats: Vec<ValidatorId>,
+    /// The overseer whom the drafter names.
+    stated_overseer: Option<(ValidatorId, StandingOrder)>,
     /// The validators that a decision names, if it has been drafted already.
     named: Option<ValidatorSet>,
 }
@@ -137,6 +139,7 @@ impl Findings {
                 receipted: Vec::new(),
                 orders: Vec::new(),
                 kept_seats: Vec::new(),
+                stated_overseer: None,
                 named: None,
             });
         }
@@ -155,7 +158,9 @@ impl Findings {
     /// Takes over what was the drafter's choice.
     pub fn with_terms_of(self, decision: &Decision) -> Self {
         let named = Some(decision.starts.iter().map(|(validator, _)| *validator).collect());
-        Self { named, ..self.keeping_seats(&decision.undone.kept_seats) }
+        let mut kept = decision.undone.salvage.orders.iter();
+        let stated_overseer = kept.find(|(_, its)| matches!(its, StandingOrder::Oversee { .. })).cloned();
+        Self { named, stated_overseer, ..self.keeping_seats(&decision.undone.kept_seats) }
     }
 
     /// Takes the proofs of receipts that have been checked. The last block of each stands for those before it.

@@ -45,6 +45,21 @@ impl Findings {
         Err(Failure::input("usage", message))
     }
 
+    /// The members' own word on the overseer counts, since the validators may have forgotten the motion.
+    pub fn naming_overseer(self, overseer: Option<ValidatorId>) -> Self {
+        let stated = overseer.map(|member| (member, StandingOrder::Oversee { overseer }));
+        Self { stated_overseer: stated, ..self }
+    }
+
+    pub fn require_overseer_named(&self, decision: &Decision) -> Result<(), Failure> {
+        let Some(stated @ (member, _)) = &self.stated_overseer else { return Ok(()) };
+        if self.signers.committee().has(*member) && decision.undone.salvage.orders.contains(stated) {
+            return Ok(());
+        }
+        let message = "--overseer takes a member of the kept chain, and a loss of version 5. The validators or your checkpoint must show that version";
+        Err(Failure::input("usage", message))
+    }
+
     /// Whether `base` is the block of a loss that an honest validator has sealed.
     fn adopts(&self, base: Frontier) -> bool {
         let sealers = self.those(|view| {
@@ -74,7 +89,9 @@ impl Findings {
         // Dismissals are few, and a false one gives nobody authority.
         let is_dismissal = |(_, its): &(_, StandingOrder)| matches!(its, StandingOrder::Dismiss { .. });
         salvage.orders = self.last_words(true).into_iter().filter(is_dismissal).collect();
-        let others = Vec::from_iter(self.lost_orders().into_iter().filter(|its| !is_dismissal(its)));
+        let (named, others): (Vec<_>, Vec<_>) = (self.lost_orders().into_iter().filter(|its| !is_dismissal(its)))
+            .partition(|(_, its)| matches!(its, StandingOrder::Oversee { .. }));
+        salvage.orders.extend(self.stated_overseer.clone().or(named.into_iter().next()));
         salvage.orders.extend(kept::fit(&others, room(&salvage)));
         // A false freeze gives nobody authority. These come last, so that they crowd nothing out.
         let doubted = self.doubted_orders();
@@ -324,8 +341,8 @@ impl Findings {
                             orders.remove(&OrderSubject::Freeze(account));
                             continue;
                         }
-                        _ => match proof.dismissal() {
-                            Some(dismissal) => dismissal,
+                        _ => match proof.dismissal().or(proof.appointment()) {
+                            Some(order) => order,
                             None => continue,
                         },
                     };
@@ -345,6 +362,7 @@ impl Findings {
                             *latest = successor.max(*latest);
                         }
                     }
+                    StandingOrder::Oversee { .. } => _ = orders.insert(OrderSubject::Overseer, (member, order)),
                     StandingOrder::Rekey { account, .. } => {
                         _ = orders.insert(OrderSubject::Key(account), (member, order))
                     }

@@ -39,6 +39,7 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         receipted: Vec::new(),
         orders: Vec::new(),
         kept_seats: Vec::new(),
+        stated_overseer: None,
         named: None,
     }
 }

@@ -654,6 +654,7 @@ impl Model {
                 return Err(self.bank.open(member, key, currency, count));
             }
             ImportNames(_) => return Err(Outcome::Lapsed),
+            Registry(_) => unreachable!("the workload names no overseer"),
             Activate(_) => unreachable!("the workload activates no version"),
             ChangeMembers(_) | PostContact(_) => unreachable!("the workload keeps its members"),
             SetCurrency(ref approved) => return Err(self.set_currency(member, approved)?),

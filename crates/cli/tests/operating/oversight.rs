@@ -1,0 +1,74 @@
+//! The overseer stops and restores payments, and a loss waits for it.
+
+use serde_json::json;
+use switchyard_types::*;
+
+use crate::fixture::*;
+use crate::given_up::{ALL, Doomed};
+use crate::suspension::{forget_orders, lose};
+
+fn status_of(doomed: &Doomed, from: u32, to: u32) -> String {
+    let paid = doomed.run(&format!("transfer --from {from} --to {to} --amount 1")).json;
+    paid["status"].as_str().unwrap_or_else(|| panic!("{paid}")).into()
+}
+
+#[test]
+fn an_upgraded_network_names_an_overseer_that_stops_and_restores_a_member() {
+    let mut doomed = Doomed::of(Net::in_version(FormatVersion::V4, 4, 1000));
+    doomed.run("overseer propose early.json --overseer 3").fails(1, "takes version 5");
+    doomed.run("upgrade now --to 5 --timeout 120").done();
+    doomed.run("overseer restrict --account 5").fails(1, "has no overseer");
+    doomed.run("overseer propose motion.json --overseer 3").done();
+    (0..3).for_each(|member| _ = doomed.run(&format!("overseer approve motion.json --member {member}")).done());
+    doomed.run("overseer submit motion.json").done();
+    assert_eq!(doomed.run("overseer submit motion.json --member 2").done()["repeat"], true);
+
+    doomed.run("overseer restrict --accounts-of 1 --only debits").done();
+    doomed.run("overseer lift --accounts-of 1 --member 1").fails(1, "only the overseer, member 3");
+    doomed.run("account unfreeze 5 --member 1").done();
+    doomed.run("overseer lift --accounts-of 1 --member 3 --sign-to lift.json").done();
+    doomed.net.processes.kill_all();
+    doomed.net.start_all();
+    doomed.run("transfer --from 5 --to 4 --amount 1").fails(1, "the overseer has stopped the debits of account 5");
+    assert_eq!(status_of(&doomed, 4, 5), "settled");
+    let shown = doomed.run("overseer show").done();
+    assert_eq!(shown["restrictions"], json!([{"member": 1, "debits": true, "credits": false}]));
+    doomed.run("order send lift.json").done();
+    assert_eq!(status_of(&doomed, 5, 4), "settled");
+    doomed.run("audit").done();
+}
+
+/// The backups have no overseer. Lost blocks have named member 3, which has restricted account 5.
+fn with_a_lost_restriction() -> Doomed {
+    let doomed = Doomed::start();
+    doomed.run("overseer now --overseer 3").done();
+    doomed.run("overseer restrict --account 5").done();
+    doomed
+}
+
+fn assert_waits_for_the_overseer(doomed: &Doomed) {
+    (0..3).for_each(|member| _ = doomed.run(&format!("member resume --member {member}")).done());
+    doomed.run("transfer --from 5 --to 4 --amount 1").fails(1, "until member 3 runs `switchyard member resume`");
+    assert_eq!(doomed.run("overseer show").done()["awaited"], true);
+    doomed.run("overseer restrict --account 5").done();
+    doomed.run("member resume --member 3").done();
+    assert_eq!([status_of(doomed, 5, 4), status_of(doomed, 4, 6)], ["frozen", "settled"]);
+    doomed.run("audit").done();
+}
+
+#[test]
+fn a_loss_keeps_the_overseer_and_nothing_settles_until_that_has_resumed() {
+    let mut doomed = with_a_lost_restriction();
+    crate::decisions::await_orders(&doomed.net.folder, 3);
+    lose(&mut doomed);
+    assert_waits_for_the_overseer(&doomed);
+}
+
+#[test]
+fn the_members_name_an_overseer_that_no_validator_remembers() {
+    let mut doomed = with_a_lost_restriction();
+    forget_orders(&mut doomed);
+    doomed.net.folder.resumes_members = false;
+    doomed.recover_with(&ALL, "--overseer 3");
+    assert_waits_for_the_overseer(&doomed);
+}
