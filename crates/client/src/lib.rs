@@ -74,6 +74,7 @@ mod payment_status;
 mod race;
 mod records;
 mod registry;
+mod rivals;
 mod row;
 mod setback;
 mod sharing;
