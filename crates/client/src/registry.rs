@@ -77,7 +77,11 @@ impl Client {
     }
 }
 
-async fn ask(client: Client, link: Arc<Link>, floor: Height) -> Result<Backing<(Header, Arc<Registry>)>, Setback> {
+async fn ask(
+    client: Client,
+    link: Arc<Link>,
+    floor: Height,
+) -> Result<Backing<(Header, Arc<Registry>)>, Setback> {
     let (challenge, known) = (Challenge::new(), link.chain.registry.read().clone());
     let known_pages = known.page_digests().iter().flat_map(|digest| digest.0).collect();
     let request = RosterRequest { nonce: challenge.nonce(), registry: true, known_pages };

@@ -26,7 +26,9 @@ impl fmt::Display for Target {
 }
 
 /// What the overseer has stopped.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct Restriction {
     pub debits: bool,
     pub credits: bool,
@@ -99,6 +101,9 @@ impl Registry {
         let oversight = self.oversight();
         let keeper = roster.keeper(member).filter(|keeper| *keeper != member);
         let targets = [Target::Account(account), Target::Member(member)].into_iter();
-        targets.chain(keeper.map(Target::Member)).map(|its| oversight.of(its)).fold(Restriction::NONE, Restriction::or)
+        targets
+            .chain(keeper.map(Target::Member))
+            .map(|its| oversight.of(its))
+            .fold(Restriction::NONE, Restriction::or)
     }
 }

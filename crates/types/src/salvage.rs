@@ -41,7 +41,11 @@ pub enum StandingOrder {
 impl StandingOrder {
     /// The first version in which a loss keeps it.
     pub fn version(&self) -> FormatVersion {
-        if let Self::Dismiss { .. } | Self::Oversee { .. } = self { FormatVersion::V5 } else { FormatVersion::V4 }
+        if let Self::Dismiss { .. } | Self::Oversee { .. } = self {
+            FormatVersion::V5
+        } else {
+            FormatVersion::V4
+        }
     }
 }
 

@@ -113,7 +113,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         Step::Show(net) => show(&net.connect()?).await,
         Step::Restrict { target, only, options } => {
             let stops = |direction| only.is_none_or(|its| its == direction);
-            let restriction = Restriction { debits: stops(Direction::Debits), credits: stops(Direction::Credits) };
+            let restriction =
+                Restriction { debits: stops(Direction::Debits), credits: stops(Direction::Credits) };
             restrict(target, restriction, options).await
         }
         Step::Lift { target, options } => restrict(target, Restriction::NONE, options).await,
@@ -138,7 +139,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     }
 }
 
-async fn restrict(target: TargetOptions, restriction: Restriction, options: OrderOptions) -> Result<Report, Failure> {
+async fn restrict(
+    target: TargetOptions,
+    restriction: Restriction,
+    options: OrderOptions,
+) -> Result<Report, Failure> {
     let target = target.account.map(Target::Account).or(target.accounts_of.map(Target::Member));
     let order = RegistryOrder::Restrict { target: target.expect("one is required"), restriction };
     give_as_overseer(order, options).await
@@ -158,7 +163,9 @@ async fn show(client: &Client) -> Result<Report, Failure> {
     let Oversight { overseer, is_awaited, restrictions } = registry.oversight();
     let has_retired = overseer.is_some_and(|its| !client.committee().has(its));
     let mut text = match overseer {
-        Some(member) if has_retired => format!("the overseer, member {member}, has retired. Only a motion names the next\n"),
+        Some(member) if has_retired => {
+            format!("the overseer, member {member}, has retired. Only a motion names the next\n")
+        }
         Some(member) => format!("member {member} is the overseer\n"),
         None => "the network has no overseer\n".into(),
     };

@@ -34,7 +34,9 @@ pub async fn require_open(client: &Client, motion: &RegistryMotion) -> Result<()
     let newest = client.latest_header().await?;
     client.epoch(newest.epoch_after()).await?;
     if !client.has_reached(FormatVersion::V5) {
-        return lapsed("an overseer takes version 5 of the ledger. Activate it first, with `switchyard upgrade`");
+        return lapsed(
+            "an overseer takes version 5 of the ledger. Activate it first, with `switchyard upgrade`",
+        );
     }
     if motion.number != newest.motions {
         return lapsed("a motion has been carried since this one was written");

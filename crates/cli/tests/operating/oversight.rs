@@ -19,7 +19,8 @@ fn an_upgraded_network_names_an_overseer_that_stops_and_restores_a_member() {
     doomed.run("upgrade now --to 5 --timeout 120").done();
     doomed.run("overseer restrict --account 5").fails(1, "has no overseer");
     doomed.run("overseer propose motion.json --overseer 3").done();
-    (0..3).for_each(|member| _ = doomed.run(&format!("overseer approve motion.json --member {member}")).done());
+    (0..3)
+        .for_each(|member| _ = doomed.run(&format!("overseer approve motion.json --member {member}")).done());
     doomed.run("overseer submit motion.json").done();
     assert_eq!(doomed.run("overseer submit motion.json --member 2").done()["repeat"], true);
 
@@ -29,7 +30,9 @@ fn an_upgraded_network_names_an_overseer_that_stops_and_restores_a_member() {
     doomed.run("overseer lift --accounts-of 1 --member 3 --sign-to lift.json").done();
     doomed.net.processes.kill_all();
     doomed.net.start_all();
-    doomed.run("transfer --from 5 --to 4 --amount 1").fails(1, "the overseer has stopped the debits of account 5");
+    doomed
+        .run("transfer --from 5 --to 4 --amount 1")
+        .fails(1, "the overseer has stopped the debits of account 5");
     assert_eq!(status_of(&doomed, 4, 5), "settled");
     let shown = doomed.run("overseer show").done();
     assert_eq!(shown["restrictions"], json!([{"member": 1, "debits": true, "credits": false}]));
@@ -48,7 +51,9 @@ fn with_a_lost_restriction() -> Doomed {
 
 fn assert_waits_for_the_overseer(doomed: &Doomed) {
     (0..3).for_each(|member| _ = doomed.run(&format!("member resume --member {member}")).done());
-    doomed.run("transfer --from 5 --to 4 --amount 1").fails(1, "until member 3 runs `switchyard member resume`");
+    doomed
+        .run("transfer --from 5 --to 4 --amount 1")
+        .fails(1, "until member 3 runs `switchyard member resume`");
     assert_eq!(doomed.run("overseer show").done()["awaited"], true);
     doomed.run("overseer restrict --account 5").done();
     doomed.run("member resume --member 3").done();

@@ -47,7 +47,8 @@ impl Members {
 
     /// Fills in what an outline leaves out, from all the `pieces` that it [has](Self::has_piece).
     pub fn restored(&self, pieces: &[Vec<u8>]) -> Option<Self> {
-        let of_roster = pieces.iter().zip(&self.pieces).take_while(|(piece, hash)| PIECE.hash(piece) == **hash);
+        let of_roster =
+            pieces.iter().zip(&self.pieces).take_while(|(piece, hash)| PIECE.hash(piece) == **hash);
         let ((roster, pages), mut members) = (pieces.split_at(of_roster.count()), Self::default());
         if !roster.is_empty() {
             members.set_roster(borsh::from_slice(&roster.concat()).ok()?);

@@ -22,7 +22,8 @@ impl State {
         let member = match motion.change {
             RegistryChange::Overseer { member } => member,
         };
-        require(member.is_none_or(|its| self.committee().has(its)), Outcome::Lapsed).map(|()| Outcome::Settled)
+        require(member.is_none_or(|its| self.committee().has(its)), Outcome::Lapsed)
+            .map(|()| Outcome::Settled)
     }
 
     /// Applies a motion that a quorum has approved, and that [`Self::weigh_registry_motion`] has passed.
@@ -35,7 +36,9 @@ impl State {
     }
 
     pub fn appoint(&mut self, overseer: Option<ValidatorId>, is_awaited: bool) {
-        self.amend_oversight(|its| (its.overseer, its.is_awaited) = (overseer, is_awaited && overseer.is_some()));
+        self.amend_oversight(|its| {
+            (its.overseer, its.is_awaited) = (overseer, is_awaited && overseer.is_some())
+        });
     }
 
     /// For the block of a loss. An overseer that had retired before has given no order in the lost blocks.

@@ -52,7 +52,9 @@ impl Replay {
                 StandingOrder::Rekey { account, key } => {
                     (account, MemberOrder::RekeyAccount { account, key })
                 }
-                StandingOrder::Post(_) | StandingOrder::Dismiss { .. } | StandingOrder::Oversee { .. } => continue,
+                StandingOrder::Post(_) | StandingOrder::Dismiss { .. } | StandingOrder::Oversee { .. } => {
+                    continue;
+                }
             };
             if accounts.get(&account) != Some(&Some(Account::RETIRED)) {
                 self.obey(accounts, member, &order, Outcome::Settled);

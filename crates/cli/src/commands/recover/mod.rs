@@ -273,7 +273,16 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, trust_backups, next_account, keep_seat, overseer, retiring, asking } => {
+        Step::Propose {
+            file,
+            accept_loss,
+            trust_backups,
+            next_account,
+            keep_seat,
+            overseer,
+            retiring,
+            asking,
+        } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client, &LostChains::default()).await?;
             if accept_loss && !trust_backups && !findings.has_quorum() {

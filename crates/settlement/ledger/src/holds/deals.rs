@@ -32,7 +32,10 @@ impl State {
         let holders = holders.ok_or(Outcome::UnknownAccount)?;
         require(holders.iter().all(|holder| !self.is_frozen(*holder)), Outcome::Frozen)?;
         let mut parties = holders.iter().zip(&deal.parties);
-        require(!parties.any(|(holder, its)| self.is_restricted(its.account, *holder, its.net)), Outcome::Frozen)?;
+        require(
+            !parties.any(|(holder, its)| self.is_restricted(its.account, *holder, its.net)),
+            Outcome::Frozen,
+        )?;
         let mut sums = [0; CURRENCIES_MAX];
         for (holder, party) in holders.iter().zip(&deal.parties) {
             sums[usize::from(holder.currency.0)] += party.net;

@@ -45,7 +45,8 @@ pub fn pays(chain: &mut Chain, from: u32, to: u32) -> Outcome {
 
 pub fn retire(chain: &mut Chain, member: u16, successor: Option<u16>) {
     let change = MembershipChange::Retire { successor: successor.map(ValidatorId) };
-    let motion = MembershipMotion { number: chain.ledger.certified().motions, member: ValidatorId(member), change };
+    let motion =
+        MembershipMotion { number: chain.ledger.certified().motions, member: ValidatorId(member), change };
     assert_eq!(chain.obey(0, MemberOrder::ChangeMembers(chain.approved(motion, 4))), Settled);
     chain.wait(EPOCH_SPAN_MIN);
     chain.settle(&[]);
@@ -158,7 +159,11 @@ fn a_retired_overseers_restrictions_stay_and_its_successor_is_no_overseer() {
     let by_leaver = chain.order(OVERSEER, lift.clone().into());
     assert_eq!((chain.fate(&by_leaver), chain.obey(2, lift.clone().into())), (Fate::Unauthorised, NotHeld));
     chain.accept_loss(0);
-    assert_eq!([pays(&mut chain, 1, 0), pays(&mut chain, 0, 1)], [Frozen, Settled], "no loss waits for a leaver");
+    assert_eq!(
+        [pays(&mut chain, 1, 0), pays(&mut chain, 0, 1)],
+        [Frozen, Settled],
+        "no loss waits for a leaver"
+    );
     assert_eq!((appoint(&mut chain, Some(2)), chain.obey(2, lift.into())), (Settled, Settled));
     assert_eq!(pays(&mut chain, 1, 0), Settled);
 }
@@ -166,7 +171,8 @@ fn a_retired_overseers_restrictions_stay_and_its_successor_is_no_overseer() {
 #[test]
 fn a_restriction_in_a_proposal_that_is_given_up_leaves_no_trace() {
     let mut chain = overseen(genesis(8));
-    let order = chain.order(OVERSEER, RegistryOrder::Restrict { target: account(1), restriction: DEBITS }.into());
+    let order =
+        chain.order(OVERSEER, RegistryOrder::Restrict { target: account(1), restriction: DEBITS }.into());
     let payment = chain.pay(1, 2, 5);
     assert_eq!(chain.execute(&[&[order, payment.clone()]]).execution.outcomes, [Settled, Frozen]);
     assert!(chain.ledger.registry().oversight().restrictions.is_empty());
@@ -187,7 +193,10 @@ fn a_full_list_of_accounts_fits_a_snapshot_and_leaves_room_for_members() {
     restrict(&mut chain, account(0), DEBITS);
     restrict(&mut chain, Target::Member(ValidatorId(1)), DEBITS);
     restart(&mut chain);
-    assert_eq!([(2, most - 1), (1, most), (2, most)].map(|(a, b)| pays(&mut chain, a, b)), [Frozen, Frozen, Settled]);
+    assert_eq!(
+        [(2, most - 1), (1, most), (2, most)].map(|(a, b)| pays(&mut chain, a, b)),
+        [Frozen, Frozen, Settled]
+    );
 }
 
 #[test]
@@ -250,7 +259,9 @@ fn every_changed_envelope_is_still_read_and_keeps_its_bytes() {
     assert_eq!(borsh::from_slice::<MemberOrder>(&bytes).unwrap(), order);
     let (kind, as_before): (u8, Approved<ImportMotion>) = borsh::from_slice(&bytes).unwrap();
     assert_eq!((kind, as_before.motion.number), (9, u64::MAX));
-    for (place, byte) in (bytes.len() - 66..bytes.len()).flat_map(|place| (0..=255).map(move |its| (place, its))) {
+    for (place, byte) in
+        (bytes.len() - 66..bytes.len()).flat_map(|place| (0..=255).map(move |its| (place, its)))
+    {
         let mut changed = bytes.clone();
         changed[place] = byte;
         assert_eq!(encode(&borsh::from_slice::<MemberOrder>(&changed).unwrap()), changed);

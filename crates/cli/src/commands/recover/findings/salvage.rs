@@ -89,8 +89,9 @@ impl Findings {
         // Dismissals are few, and a false one gives nobody authority.
         let is_dismissal = |(_, its): &(_, StandingOrder)| matches!(its, StandingOrder::Dismiss { .. });
         salvage.orders = self.last_words(true).into_iter().filter(is_dismissal).collect();
-        let (named, others): (Vec<_>, Vec<_>) = (self.lost_orders().into_iter().filter(|its| !is_dismissal(its)))
-            .partition(|(_, its)| matches!(its, StandingOrder::Oversee { .. }));
+        let (named, others): (Vec<_>, Vec<_>) =
+            (self.lost_orders().into_iter().filter(|its| !is_dismissal(its)))
+                .partition(|(_, its)| matches!(its, StandingOrder::Oversee { .. }));
         salvage.orders.extend(self.stated_overseer.clone().or(named.into_iter().next()));
         salvage.orders.extend(kept::fit(&others, room(&salvage)));
         // A false freeze gives nobody authority. These come last, so that they crowd nothing out.
@@ -362,7 +363,9 @@ impl Findings {
                             *latest = successor.max(*latest);
                         }
                     }
-                    StandingOrder::Oversee { .. } => _ = orders.insert(OrderSubject::Overseer, (member, order)),
+                    StandingOrder::Oversee { .. } => {
+                        _ = orders.insert(OrderSubject::Overseer, (member, order))
+                    }
                     StandingOrder::Rekey { account, .. } => {
                         _ = orders.insert(OrderSubject::Key(account), (member, order))
                     }
