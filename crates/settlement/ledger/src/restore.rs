@@ -11,6 +11,7 @@ use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::Words;
+use crate::holds::TryBounds;
 use crate::key_changes::KeyChangeBounds;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage, Quota};
@@ -157,6 +158,7 @@ impl Restorer {
             governance: outline.governance,
             added: outline.added,
             key_change_bounds: KeyChangeBounds::new(self.tip.header.time),
+            try_bounds: TryBounds::new(self.tip.header.time),
         };
         Ok(Ledger::at(state, self.tip.header, self.tip.anchor.id))
     }
