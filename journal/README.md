@@ -155,6 +155,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md)
 - [Thirty-one mechanisms](decisions/thirty-one-mechanisms.md)
 - [Three limits that no rule removes](decisions/three-limits-that-no-rule-removes.md)
+- [Three stages of execution](decisions/three-stages-of-execution.md)
 - [Two kinds of payment file that were guessed at](decisions/ambiguous-payment-files.md)
 - [Version 5 changes no members under `raft`](decisions/no-changes-of-members-under-raft.md)
 - [Votes share packets when no quorum waits for them](decisions/sharing-packets.md)
