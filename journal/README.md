@@ -152,6 +152,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The ledger knows the former issuers](decisions/the-ledger-knows-the-former-issuers.md)
 - [The ledger's notes](decisions/the-ledgers-notes.md)
 - [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)
+- [The overseer and its restrictions](decisions/the-overseer-and-its-restrictions.md)
 - [The pace follows queueing](decisions/pacing.md)
 - [The panel](decisions/the-panel.md)
 - [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md)
