@@ -31,6 +31,7 @@ mod lookahead;
 mod members;
 mod memo;
 mod names;
+mod oversight;
 mod pages;
 mod prepare;
 mod reads;
