@@ -94,7 +94,7 @@ impl<'a> Cutter<'a> {
             self.overdue_money = self.state.overdue_money(since, self.block.stamp.time);
         }
         for (number, window) in (0..).zip(&self.prepared.windows) {
-            let (mut records, mut lookahead) = (&window.records[..], Lookahead::begin(window, self.state));
+            let (mut records, mut lookahead) = (&window.records[..], Lookahead::default());
             for (place, candidate) in (0..).zip(window.warm_candidates()) {
                 lookahead.advance(window, self.state, place as usize, candidate.line_count());
                 self.note_start(candidate.batch);

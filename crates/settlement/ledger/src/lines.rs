@@ -56,7 +56,6 @@ impl State {
     ) {
         let (start, accounts, holds) = (outcomes.len(), self.accounts.mark(), self.holds.mark());
         for (done, (line, record)) in group.iter().zip(records).enumerate() {
-            self.holds.warm(&records[done..]);
             let verdict = self.execute_line(line, record.as_ref().unwrap_or(&Digest::ZERO), occasion);
             outcomes.push(self.settle(line.as_ref(), verdict));
             if verdict.is_err() {

@@ -20,8 +20,6 @@ use crate::slots::{Fill, Mark, Slots};
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
 /// So many records are pulled into the cache at once. With more, the processor forgets where their pages lie before it uses them.
 const TOGETHER: usize = 24;
-/// The lines between one load and the next that needs its result.
-const STEP: usize = 4;
 /// Where a free cell has a bit for each spare in its group. An id of zeros comes before.
 const SPARES: Range<usize> = 32..40;
 
@@ -126,27 +124,26 @@ impl Holds {
         None
     }
 
-    /// For each line in its turn, with the `ids` from its own to the last of its window. It starts to pull into the cache
-    /// the place in the index for a later line, the record for a nearer one, and the labels for a still nearer one.
-    #[inline]
-    pub fn warm(&self, ids: &[Option<Digest>]) {
-        let id = |ahead: usize| Some(&ids.get(ahead)?.as_ref()?.0);
-        let cell = |ahead: usize| self.derived.index.candidates(id(ahead)?).next();
-        self.derived.index.warm(id(3 * STEP).into_iter());
-        self.warm_cells(cell(2 * STEP).into_iter());
-        if let Some(LabelTail::Cell(labels)) =
-            cell(STEP).map(|cell| LabelTail::read(self.slots.column.get(cell)))
-            && labels < self.slots.fill.cells
-        {
-            prefetch(self.slots.column.get(labels));
-        }
+    /// Starts to pull into the cache the places of these `ids` in the index.
+    pub fn warm_places(&self, ids: &[Option<Digest>]) {
+        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
     }
 
-    /// For the start of a window.
-    pub fn warm_first(&self, ids: &[Option<Digest>]) {
-        let ids = |steps: usize| ids.iter().take(steps * STEP).flatten().map(|id| &id.0);
-        self.derived.index.warm(ids(3));
-        self.warm_cells(ids(2).filter_map(|id| self.derived.index.candidates(id).next()));
+    /// The same for their records, a while later.
+    pub fn warm_records(&self, ids: &[Option<Digest>]) {
+        self.warm_cells(self.likely_cells(ids));
+    }
+
+    /// The same for their labels, later still.
+    pub fn warm_labels(&self, ids: &[Option<Digest>]) {
+        self.warm_cells(self.likely_cells(ids).filter_map(|cell| match LabelTail::read(self.slots.column.get(cell)) {
+            LabelTail::Cell(labels) if labels < self.slots.fill.cells => Some(labels),
+            _ => None,
+        }));
+    }
+
+    fn likely_cells(&self, ids: &[Option<Digest>]) -> impl Iterator<Item = u32> {
+        ids.iter().flatten().filter_map(|id| self.derived.index.candidates(&id.0).next())
     }
 
     fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {

@@ -13,12 +13,16 @@ use crate::state::State;
 const BUCKETS: usize = 4096;
 
 /// No try with a later id than these has been refused. They only spare look-ups, so no undo lowers them and no root covers them.
-pub struct TryBounds(Vec<Timestamp>);
+pub struct TryBounds {
+    of_all: Timestamp,
+    /// By the start of the record's id.
+    buckets: Vec<Timestamp>,
+}
 
 impl TryBounds {
     /// For a state whose newest block has this `time`.
     pub fn new(time: Timestamp) -> Self {
-        Self(vec![time + ID_EARLY_MAX; BUCKETS])
+        Self { of_all: time + ID_EARLY_MAX, buckets: vec![time + ID_EARLY_MAX; BUCKETS] }
     }
 }
 
@@ -50,10 +54,11 @@ impl State {
 
     /// For a submission that is within its window.
     pub fn check_later_tries(&self, content: &Content, now: Timestamp) -> Result<(), Fate> {
-        let Some((actor, record)) = try_in(content) else { return Ok(()) };
-        if content.id.time() >= self.try_bounds.0[bucket_of(&record)] {
+        let (born, TryBounds { of_all, buckets }) = (content.id.time(), &self.try_bounds);
+        let may_be_outdated = |(_, record): &_| born < buckets[bucket_of(record)];
+        let Some((actor, record)) = (born < *of_all).then(|| try_in(content)).flatten().filter(may_be_outdated) else {
             return Ok(());
-        }
+        };
         let own = split(content.id.time());
         let is_later =
             |second| self.latest_try(&try_key(actor, record, second)).is_some_and(|ms| (second, ms) > own);
@@ -74,8 +79,10 @@ impl State {
             let mut memo = [0; ID_MEMO_BYTES];
             borsh::to_writer(&mut memo[..], &(key, ms)).expect("they fit a memo");
             self.ids.push(memo, stamp);
-            let bound = &mut self.try_bounds.0[bucket_of(&record)];
-            *bound = content.id.time().max(*bound);
+            let TryBounds { of_all, buckets } = &mut self.try_bounds;
+            for bound in [of_all, &mut buckets[bucket_of(&record)]] {
+                *bound = content.id.time().max(*bound);
+            }
         }
     }
 }
