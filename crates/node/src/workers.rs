@@ -82,15 +82,19 @@ impl Workers {
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
         let replies = Arc::new(Mutex::new(ReplyRoom::default()));
         let (network, backlog, room) = (genesis.id(), log_backlog_bytes.clone(), replies.clone());
+        let chores = worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?;
+        // The chores end after the executor, whose last delta they write.
+        let keeps_chores = chores.clone();
         Ok(Self {
             checks: worker
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
             ledger: worker.spawn("executor", move |worker, jobs| {
+                let _keeps_chores = keeps_chores;
                 worker.execute(executor, (&counter, &counted), jobs)
             })?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
-            chores: worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?,
+            chores,
             replies,
             log_backlog_bytes,
             running,
@@ -225,6 +229,7 @@ impl Worker {
             }
             allocations.publish();
         }
+        executor.finish();
         Ok(())
     }
 
@@ -286,7 +291,7 @@ impl Worker {
                     chores.download(clock.now(), input)?;
                 }
                 Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                Err(RecvTimeoutError::Disconnected) => return Ok(chores.finish()?),
             }
             if clock.now() >= next {
                 next = chores.run(clock.now())?;

@@ -49,6 +49,11 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// Where the log's commits end.
+    pub fn point(&self) -> Point {
+        Point::of(&self.state.carried.tip)
+    }
+
     /// It refuses the files of another network or of a later version.
     pub fn new(disks: &Disks, genesis: &Genesis) -> Result<Self, StoreError> {
         let Base { epochs, tip } = Base::genesis(genesis);

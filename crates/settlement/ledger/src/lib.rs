@@ -11,6 +11,7 @@ mod application;
 mod column;
 mod currencies;
 mod cutter;
+mod delta;
 mod entries;
 mod genesis;
 mod governance;
@@ -41,6 +42,7 @@ mod state;
 mod suspension;
 mod tables;
 
+pub use delta::{Changes, Delta, DeltaBase, DeltaMaker};
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
 pub use import::Import;

@@ -129,6 +129,12 @@ impl Restorer {
         Some(())
     }
 
+    /// Takes all the pages, in their order, on the caller's word that they are those of the outline.
+    pub(crate) fn take_checked_pages(&mut self, pages: impl Iterator<Item = Page>) {
+        self.assembly.as_mut().expect("the outline comes first").pages.extend((1..).zip(pages));
+        self.pass_loose_pieces();
+    }
+
     fn pass_loose_pieces(&mut self) {
         while self.assembly.as_ref().is_some_and(|assembly| assembly.pages.contains_key(&self.next_piece)) {
             self.next_piece += 1;

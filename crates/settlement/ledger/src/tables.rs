@@ -16,10 +16,10 @@ use crate::state::State;
 /// What one block overwrote.
 #[derive(Default)]
 pub struct BlockUndo {
-    balances: Undo<8>,
-    holders: Undo<8>,
-    reserves: Undo<{ Table::Reserves.cell_bytes() }>,
-    keys: Undo<KEY_CELL_BYTES>,
+    pub balances: Undo<8>,
+    pub holders: Undo<8>,
+    pub reserves: Undo<{ Table::Reserves.cell_bytes() }>,
+    pub keys: Undo<KEY_CELL_BYTES>,
     pub holds: Undo<HOLD_CELL_BYTES>,
     pub departures: Departures,
     pub name_counts: Undo<8>,
@@ -98,6 +98,15 @@ pub fn check_page(
     match table.leaf_bytes() {
         WIDE => Column::<KEY_CELL_BYTES, WIDE>::check_page(root, position, bytes, path),
         _ => Words::check_page(root, position, bytes, path),
+    }
+}
+
+/// Hashes a page of that table, which zeros fill up.
+pub fn page_of(table: Table, bytes: Vec<u8>) -> Page {
+    const WIDE: usize = Table::Keys.leaf_bytes();
+    match table.leaf_bytes() {
+        WIDE => Column::<KEY_CELL_BYTES, WIDE>::page_of(bytes),
+        _ => Words::page_of(bytes),
     }
 }
 

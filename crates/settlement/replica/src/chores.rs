@@ -8,6 +8,7 @@ use switchyard_store::{History, StoreError, Upkeep};
 use switchyard_types::{ImportStep, Time, ValidatorSet};
 
 use crate::archive::{Keeper, Repair};
+use crate::delta::DeltaWriter;
 use crate::download::{Download, DownloadInput, Reply, Requests};
 use crate::import::Importer;
 use crate::mend::{Anchorer, Mender, Scrub};
@@ -29,6 +30,7 @@ pub struct Chores {
     pub(crate) importer: Importer,
     pub(crate) repair: Repair,
     pub(crate) taker: Taker,
+    pub(crate) deltas: DeltaWriter,
     pub(crate) download: Download,
     pub(crate) mender: Mender,
     pub(crate) anchorer: Anchorer,
@@ -82,8 +84,20 @@ impl Chores {
             }
         }
         self.upkeep.remove_pruned()?;
+        self.deltas.step(&self.ledger)?;
+        let newest = self.catalog.listed.lock().last().map(|newest| newest.height);
+        self.deltas.remove_one_up_to(newest.unwrap_or_default())?;
         self.anchorer.step(now, &mut self.mender, &mut self.download.requests)?;
         self.scrub.step(now)
+    }
+
+    /// For a planned stop: writes the deltas that the executor has taken, and the names that they rest on.
+    pub fn finish(&mut self) -> Result<(), StoreError> {
+        if !self.mender.stands_still() {
+            self.keeper.step(&self.ledger)?;
+            while self.deltas.step(&self.ledger)? {}
+        }
+        Ok(())
     }
 
     /// Inputs may be dropped when too many wait.

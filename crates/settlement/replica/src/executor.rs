@@ -9,7 +9,8 @@ use switchyard_types::*;
 
 use crate::any_ledger::Fetched;
 use crate::archive::Archive;
-use crate::snapshot::Trigger;
+use crate::delta::DeltaTrigger;
+use crate::snapshot::{TipProof, Trigger};
 use crate::{AnyLedger, ReplicaError};
 
 /// A replay executes its last blocks in full, since clients may be reading at their heights.
@@ -23,14 +24,17 @@ pub struct Executor {
     pub(crate) ledger: Arc<RwLock<AnyLedger>>,
     pub(crate) archive: Arc<Archive>,
     pub(crate) trigger: Trigger,
+    pub(crate) deltas: DeltaTrigger,
+    /// That of the newest block that it has committed.
+    proof: Option<TipProof>,
     is_stopped: bool,
     /// Since the last state root that a replay has computed.
     skimmed_transfers: u32,
 }
 
 impl Executor {
-    pub(crate) fn new(ledger: Arc<RwLock<AnyLedger>>, archive: Arc<Archive>, trigger: Trigger) -> Self {
-        Self { ledger, archive, trigger, is_stopped: false, skimmed_transfers: 0 }
+    pub(crate) fn new(ledger: Arc<RwLock<AnyLedger>>, archive: Arc<Archive>, trigger: Trigger, deltas: DeltaTrigger) -> Self {
+        Self { ledger, archive, trigger, deltas, proof: None, is_stopped: false, skimmed_transfers: 0 }
     }
 
     /// From now on it executes nothing.
@@ -53,9 +57,25 @@ impl Executor {
             LedgerJob::Commit(commit) => {
                 let is_snapshot_due = self.trigger.count(&commit, self.ledger.read().size());
                 self.commit(&commit, is_snapshot_due);
+                if self.deltas.is_due(self.trigger.transfers) {
+                    self.take_delta();
+                }
             }
         }
         None
+    }
+
+    /// For a planned stop, after the last job and before [`Chores::finish`](crate::Chores::finish).
+    pub fn finish(&mut self) {
+        if self.deltas.is_due_at_stop(self.trigger.transfers) {
+            self.take_delta();
+        }
+    }
+
+    fn take_delta(&mut self) {
+        if let Some(proof) = self.proof.take().filter(|_| !self.is_stopped) {
+            self.deltas.take(self.trigger.manifest(proof), &self.ledger.read());
+        }
     }
 
     /// Reads of the ledger go on while the disk is awaited.
@@ -71,6 +91,8 @@ impl Executor {
 
     fn commit(&mut self, commit: &Commit, is_snapshot_due: bool) {
         self.ledger.write().commit(commit);
+        self.deltas.follow(&self.ledger);
+        self.proof = TipProof::of(commit).or(self.proof.take());
         if is_snapshot_due {
             self.trigger.take(commit, &self.ledger);
         }

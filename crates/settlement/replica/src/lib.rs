@@ -9,6 +9,7 @@ mod archive;
 mod bookmark;
 mod chores;
 mod custody;
+mod delta;
 mod deputy;
 mod download;
 mod executor;

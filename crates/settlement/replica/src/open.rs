@@ -1,4 +1,4 @@
-//! A start: the ledger is rebuilt from a snapshot or the genesis, and the log.
+//! A start: the ledger is rebuilt from a snapshot or the genesis, the deltas since, and the log.
 //!
 //! If that meets a hole, nothing is given up for it. The validator stands still, and serves its peers from all that
 //! it holds, until its chores have fetched what is missing and ask for a new start.
@@ -17,13 +17,14 @@ use switchyard_types::*;
 use crate::archive::{Keeper, Repair};
 use crate::bookmark::Bookmark;
 use crate::custody::Custody;
+use crate::delta::{self, DeltaTrigger};
 use crate::download::Download;
 use crate::import::Importer;
 use crate::mend::{Anchorer, Mender, Scrub};
-use crate::origin::{Origin, Origins};
+use crate::origin::{Origin, Origins, Stop};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
 use crate::tenure::Tenure;
-use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Settings, Writer};
+use crate::{Activity, Chores, Executor, FoundingFile, Reader, Settings, Writer};
 
 /// Once a full disk has room again, a start prunes so many stretches between snapshots. That lasts until the running
 /// replica prunes, and does not keep it down for as long as it takes to read back all that is due.
@@ -62,13 +63,18 @@ pub fn open<Accounts: Iterator<Item = Account>>(
     protocols: &[(&str, FaultModel)],
     settings: Settings,
 ) -> Result<Replica, ReplicaError> {
-    for _ in 1..REPLAYS_MAX {
+    let mut replays = 1;
+    loop {
         match start(disks, genesis, &accounts, protocols, settings) {
-            Err(ReplicaError::Names(_)) => {}
-            result => return result,
+            Ok(Some(replica)) => return Ok(replica),
+            Ok(None) => {
+                tracing::warn!("removing its deltas, since the log does not bear them out");
+                delta::remove_beyond(&*disks.data, Height(0))?;
+            }
+            Err(ReplicaError::Names(_)) if replays < REPLAYS_MAX => replays += 1,
+            Err(error) => return Err(error),
         }
     }
-    start(disks, genesis, &accounts, protocols, settings)
 }
 
 /// Refuses the files of another network or of a later version, and then prunes. It writes nothing, so that turning
@@ -112,6 +118,7 @@ pub fn rewind_to_block(disks: &Disks, height: Height) -> Result<bool, StoreError
     for later in SnapshotFile::list(&*disks.data)?.into_iter().filter(|its| *its > rewind.height) {
         disks.data.remove(&SnapshotFile::name(later)).and_then(|()| disks.data.sync())?;
     }
+    delta::remove_beyond(&*disks.data, rewind.height)?;
     rewind.apply(disks).map(|()| true)
 }
 
@@ -149,35 +156,41 @@ fn prepare(origins: &Origins, settings: &Settings) -> Result<(Scan, Vec<Listed>)
     Ok((scan, listed))
 }
 
-/// If the replay meets damaged names, it leaves the disk so that the next start does without them.
+/// If the replay meets damaged names, it leaves the disk so that the next start does without them. None if it has used
+/// deltas that may be of another chain than the log, as after a recovery.
 fn start<Accounts: Iterator<Item = Account>>(
     disks: &Disks,
     genesis: &Genesis,
     accounts: impl Fn() -> Accounts,
     protocols: &[(&str, FaultModel)],
     settings: Settings,
-) -> Result<Replica, ReplicaError> {
+) -> Result<Option<Replica>, ReplicaError> {
     let origins = Origins { disks, genesis, network: genesis.id(), protocols };
     let (scan, mut listed) = prepare(&origins, &settings)?;
     let mut keeper = Keeper::open(disks, origins.network, settings.name_pages_per_run)?;
     let archive = keeper.archive.clone();
-    let Origin { mut base, snapshot, lacks_names } = origins.choose(&listed, &archive)?;
+    let Origin { anchor, advanced, ledger, lacks_names } =
+        origins.choose(&listed, accounts, scan.point(), &archive)?;
     let Store { mut recovered, log, history, upkeep } =
-        scan.open(settings.me, base.clone(), settings.segment_bytes)?;
-    let (start, handoffs, ledger) = match snapshot {
-        Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
-        None => {
-            (Listed::genesis(genesis), Handoffs::default(), AnyLedger::new(genesis, accounts(), protocols))
-        }
-    };
-    listed.retain(|snapshot| snapshot.height <= start.height);
+        scan.open(settings.me, anchor.base.clone(), settings.segment_bytes)?;
+    listed.retain(|snapshot| snapshot.height <= anchor.listed.height);
+    let (snapshot, has_deltas) = (anchor.listed, advanced.is_some());
+    let Stop { mut base, listed: start, handoffs } = advanced.unwrap_or(anchor);
+    if has_deltas && !is_in_log(&base, &history) {
+        return Ok(None);
+    }
+    delta::remove_beyond(&*disks.data, start.height)?;
 
-    tracing::info!(height = %start.height, "loaded the ledger");
+    tracing::info!(height = %start.height, snapshot = %snapshot.height, "loaded the ledger");
     keeper.doubt_beyond(&ledger);
+    let trigger = Trigger::new(settings, handoffs, snapshot, start, ledger.size());
+    let deltas = DeltaTrigger::new(settings.delta_every_transfers, start.transfers, &ledger);
     let ledger = Arc::new(RwLock::new(ledger.with_shelf(archive.clone())));
-    let trigger = Trigger::new(settings, handoffs, start.time, start.transfers);
-    let mut executor = Executor::new(ledger.clone(), archive.clone(), trigger);
-    let standstill = replay(&history, &mut base, &mut executor, &mut keeper)?;
+    let mut executor = Executor::new(ledger.clone(), archive.clone(), trigger, deltas);
+    let standstill = match replay(&history, &mut base, &mut executor, &mut keeper) {
+        Err(ReplicaError::Diverged { .. }) if has_deltas => return Ok(None),
+        replayed => replayed?,
+    };
     tracing::info!(from = %start.height, to = %base.tip.header.height, "replayed the log");
     let blocked = standstill.is_some().then(|| base.tip.clone());
     let Base { epochs, tip } = base;
@@ -234,6 +247,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         importer,
         repair,
         taker,
+        deltas: executor.deltas.writer(disks.data.clone(), origins.network)?,
         download,
         mender,
         anchorer,
@@ -241,7 +255,13 @@ fn start<Accounts: Iterator<Item = Account>>(
         tenure: Tenure::open(&disks.data, &origins.network)?,
         mark_due: Time(0),
     };
-    Ok(Replica { recovered, executor, writer, reader, chores })
+    Ok(Some(Replica { recovered, executor, writer, reader, chores }))
+}
+
+/// Whether the log holds that block, and proves its epoch as a replay would have.
+fn is_in_log(Base { epochs, tip }: &Base, history: &History) -> bool {
+    history.header(tip.header.height).is_ok_and(|header| header == tip.header)
+        && history.handoffs().epoch() >= epochs.current().config.number
 }
 
 /// The next few commits, and the error that follows them.

@@ -1,18 +1,40 @@
-//! Chooses what a start replays from: the newest sound snapshot, or the genesis.
+//! Chooses what a start replays from: the newest sound snapshot or the genesis, with the deltas that follow it.
 
-use switchyard_store::{Base, Disks, StoreError};
+use switchyard_ledger::{DeltaBase, Ledger};
+use switchyard_store::{Base, Disks, Point, StoreError};
 use switchyard_types::*;
 
 use crate::AnyLedger;
 use crate::archive::Archive;
+use crate::delta::Deltas;
 use crate::snapshot::{Listed, Manifest, RecentTables, SnapshotFile};
 
 pub(crate) struct Origin {
-    pub base: Base,
-    /// None for the genesis.
-    pub snapshot: Option<(Manifest, AnyLedger)>,
+    /// The snapshot or the genesis.
+    pub anchor: Stop,
+    /// Where the ledger is, if deltas have taken it further.
+    pub advanced: Option<Stop>,
+    pub ledger: AnyLedger,
     /// A newer snapshot lacks nothing but names: so many pages, of which the last has this digest.
     pub lacks_names: Option<(u64, Digest)>,
+}
+
+/// A certified block whose state the disk holds.
+#[derive(Clone)]
+pub(crate) struct Stop {
+    pub base: Base,
+    pub listed: Listed,
+    pub handoffs: Handoffs,
+}
+
+impl Stop {
+    pub fn of(manifest: Manifest, genesis: &Genesis) -> Result<Self, ProofError> {
+        let (base, epoch) = (manifest.base(genesis)?, manifest.proof.point().epoch);
+        if base.epochs.current().config.number != epoch {
+            return Err(ProofError::UnknownEpoch { epoch });
+        }
+        Ok(Self { base, listed: Listed::of(&manifest), handoffs: manifest.handoffs })
+    }
 }
 
 /// Why a snapshot is passed over. It holds no vote, so that costs only time.
@@ -46,13 +68,18 @@ impl Origins<'_> {
         Ok(listed)
     }
 
-    pub fn choose(&self, listed: &[Listed], archive: &Archive) -> Result<Origin, StoreError> {
+    /// It uses no delta that goes beyond `log_end`.
+    pub fn choose<Accounts: Iterator<Item = Account>>(
+        &self,
+        listed: &[Listed],
+        accounts: impl Fn() -> Accounts,
+        log_end: Point,
+        archive: &Archive,
+    ) -> Result<Origin, StoreError> {
         let mut lacks_names = None;
         for &Listed { height, .. } in listed.iter().rev() {
-            match self.load(height, archive) {
-                Ok((base, manifest, ledger)) => {
-                    return Ok(Origin { base, snapshot: Some((manifest, ledger)), lacks_names });
-                }
+            match self.load(height, log_end, archive) {
+                Ok(origin) => return Ok(Origin { lacks_names, ..origin }),
                 Err(flaw) => {
                     if let Flaw::LacksNames(pages) = flaw {
                         lacks_names = lacks_names.or(Some(pages));
@@ -61,7 +88,13 @@ impl Origins<'_> {
                 }
             }
         }
-        Ok(Origin { base: Base::genesis(self.genesis), snapshot: None, lacks_names })
+        let Self { genesis, protocols, .. } = *self;
+        let anchor =
+            Stop { base: Base::genesis(genesis), listed: Listed::genesis(genesis), handoffs: Handoffs::default() };
+        let apply = |deltas: Deltas| deltas.apply(genesis, DeltaBase::Genesis(Ledger::new(genesis, accounts()).into()));
+        let (advanced, ledger) = Deltas::after(Height(0), log_end, self, archive)?.and_then(apply).unzip();
+        let ledger = ledger.unwrap_or_else(|| AnyLedger::new(genesis, accounts(), protocols));
+        Ok(Origin { anchor, advanced, ledger, lacks_names })
     }
 
     pub fn open(&self, height: Height) -> Result<(SnapshotFile, Manifest), StoreError> {
@@ -72,13 +105,17 @@ impl Origins<'_> {
         if manifest.proof.header.height == height { Ok((file, manifest)) } else { Err(damaged()) }
     }
 
-    fn load(&self, height: Height, archive: &Archive) -> Result<(Base, Manifest, AnyLedger), Flaw> {
+    fn load(&self, height: Height, log_end: Point, archive: &Archive) -> Result<Origin, Flaw> {
         let (file, manifest) = self.open(height)?;
-        let (base, proof) = (manifest.base(self.genesis)?, &manifest.proof);
-        if base.epochs.current().config.number != proof.point().epoch {
-            return Err(ProofError::UnknownEpoch { epoch: proof.point().epoch }.into());
-        }
-        let ledger = AnyLedger::restore(self.genesis, &base.tip, self.protocols, |restorer| {
+        let anchor = Stop::of(manifest, self.genesis)?;
+        let apply = |deltas: Deltas| deltas.apply(self.genesis, DeltaBase::Snapshot(&|number| file.piece(number).ok()));
+        let (advanced, ledger) = Deltas::after(height, log_end, self, archive)?.and_then(apply).unzip();
+        let ledger = ledger.map_or_else(|| self.restore(&file, &anchor.base.tip, archive), Ok)?;
+        Ok(Origin { anchor, advanced, ledger, lacks_names: None })
+    }
+
+    fn restore(&self, file: &SnapshotFile, tip: &Tip, archive: &Archive) -> Result<AnyLedger, Flaw> {
+        AnyLedger::restore(self.genesis, tip, self.protocols, |restorer| {
             loop {
                 if let Some((pages, digest)) = restorer.closed_pages() {
                     return if archive.holds(pages, digest)? {
@@ -93,8 +130,7 @@ impl Origins<'_> {
                     restorer.push_all_loose(&|number| file.piece(number).ok());
                 }
             }
-        })?;
-        Ok((base, manifest, ledger))
+        })
     }
 }
 

@@ -29,6 +29,8 @@ pub struct Settings {
     /// A snapshot is left out unless so many transfers have followed the last, or as many bytes as they take.
     /// A large ledger raises it.
     pub snapshot_every_transfers: u64,
+    /// A delta is saved after so many transfers, counted in the same way. That bounds what a start replays.
+    pub delta_every_transfers: u64,
     /// How many pages of names are indexed in memory before their index goes to disk.
     pub name_pages_per_run: u64,
     /// How many pairs of an account and a block are indexed in memory before they go to disk.
@@ -47,6 +49,7 @@ impl Default for Settings {
             segment_bytes: SEGMENT_BYTES_DEFAULT,
             snapshot_period: Duration::from_secs(40),
             snapshot_every_transfers: 250_000,
+            delta_every_transfers: 200_000,
             name_pages_per_run: 64,
             activity_marks_per_run: 1_000_000,
             retain: None,
@@ -59,7 +62,8 @@ impl Settings {
     /// For tests of whole processes, in which a few payments are to lead to snapshots and to pruning.
     pub fn miniature() -> Self {
         let snapshot_period = Duration::from_millis(400);
-        Self { segment_bytes: 16 << 10, snapshot_period, snapshot_every_transfers: 1, ..Self::default() }
+        let (snapshot_every_transfers, delta_every_transfers) = (1, 200);
+        Self { segment_bytes: 16 << 10, snapshot_period, snapshot_every_transfers, delta_every_transfers, ..Self::default() }
     }
 
     /// Spaces the snapshots so that the log between two is about as large as one, and yet is quick to replay.

@@ -84,6 +84,10 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         Page::hashed::<LEAF>(bytes)
     }
 
+    pub fn into_pages(self) -> Vec<Page> {
+        self.pages
+    }
+
     pub fn pages_for(cells: u32) -> usize {
         (cells as usize).div_ceil(Self::PAGE_CELLS)
     }

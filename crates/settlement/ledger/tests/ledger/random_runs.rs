@@ -37,9 +37,27 @@ struct Run {
     past: VecDeque<(Header, Bank)>,
     /// Read only some steps after it is taken.
     snapshot: Option<(Snapshot<Ledger>, Vec<Vec<u8>>)>,
+    saved: Saved,
     seen: BTreeSet<String>,
     /// The holds, deals and shares whose end a committed block has shown.
     ended: BTreeSet<Digest>,
+}
+
+/// The deltas since the last restart.
+struct Saved {
+    /// The pieces of the snapshot that it restarted from, if any.
+    base: Option<Vec<Vec<u8>>>,
+    changes: Changes,
+    deltas: Vec<Delta>,
+    /// Read only some steps after it is taken, and then compared with the witness's snapshot.
+    taken: Option<(DeltaMaker, Tip, Vec<Vec<u8>>)>,
+}
+
+impl Saved {
+    fn new(ledger: &Ledger) -> Self {
+        let base = ledger.snapshot().map(|its| its.into_pieces(ledger).collect());
+        Self { base, changes: ledger.changes(), deltas: Vec::new(), taken: None }
+    }
 }
 
 impl Run {
@@ -54,6 +72,7 @@ impl Run {
             models: vec![Model::new(&chain.genesis, capacity)],
             witness: Chain::of(chain.genesis.clone()).ledger.with_capacity(capacity),
             past: [(chain.genesis.header(), Bank::new(&chain.genesis, capacity))].into(),
+            saved: Saved::new(&chain.ledger),
             chain,
             workload: Workload::new(seed),
             capacity,
@@ -259,6 +278,27 @@ impl Run {
             self.chain.ledger = restored.with_capacity(self.capacity);
             self.chain.uncommitted.clear();
             self.models.truncate(1);
+            self.saved = Saved::new(&self.chain.ledger);
+        }
+    }
+
+    /// Applies all the deltas, of which it has just read the last, and then takes another.
+    fn use_deltas(&mut self) {
+        let (Saved { base, changes, deltas, taken }, chain) = (&mut self.saved, &self.chain);
+        if let Some((mut maker, tip, expected)) = taken.take() {
+            let pieces = std::iter::from_fn(|| maker.next_piece(&|read| read(&chain.ledger)));
+            let delta = deltas.push_mut(Delta::default());
+            pieces.for_each(|piece| delta.push(&piece).unwrap());
+            let read = |number: u32| base.as_ref()?.get(number as usize).cloned();
+            let base = match base {
+                Some(_) => DeltaBase::Snapshot(&read),
+                None => DeltaBase::Genesis(Chain::of(chain.genesis.clone()).ledger.into()),
+            };
+            let ledger = Ledger::from_deltas(&chain.genesis, &tip, base, deltas).expect("the deltas are whole");
+            assert!(pieces_of(&ledger).eq(expected), "the deltas give another state than the witness's");
+        }
+        if chain.ledger.certified().height > Height(0) {
+            *taken = Some((chain.ledger.delta(changes), chain.tip(), pieces_of(&self.witness).collect()));
         }
     }
 }
@@ -271,7 +311,12 @@ fn the_ledger_agrees_with_the_model() {
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("LEDGER_SEEDS={seed}..{}", seed + 1);
         let mut run = Run::new(seed);
-        (0..120).for_each(|_| run.step());
+        for step in 0..120 {
+            run.step();
+            if step % 4 == 0 {
+                run.use_deltas();
+            }
+        }
         seen.append(&mut run.seen);
     }
     // There are 14 fates without `Crowded` and `HistoryUnknown`, 32 names of outcomes without `ledger_full` and

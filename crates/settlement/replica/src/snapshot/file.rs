@@ -26,8 +26,8 @@ struct Table {
     chunks: Option<Vec<u32>>,
 }
 
-/// A file's height, and its last bytes, which are its table's checksum and length.
-type TableKey = (Height, Vec<u8>);
+/// A file's name, and its last bytes, which are its table's checksum and length.
+type TableKey = (String, Vec<u8>);
 
 /// The tables that were used last, newest first. A peer asks for one piece at a time, which is far less than a table.
 #[derive(Default)]
@@ -95,12 +95,16 @@ impl SnapshotWriter {
     }
 
     /// The file gets its real name only once it is whole and durable.
-    pub fn finish(mut self, manifest: &Manifest) -> Result<(), StoreError> {
+    pub fn finish(self, manifest: &Manifest) -> Result<(), StoreError> {
+        self.finish_as(manifest, &SnapshotFile::name(manifest.proof.header.height))
+    }
+
+    pub fn finish_as(mut self, manifest: &Manifest, name: &str) -> Result<(), StoreError> {
         self.push(encode(manifest))?;
         let table_start = self.end();
         self.push(encode(&(&self.ends, &self.chunks)))?;
         self.file.write(self.end(), &((self.end() - table_start) as u32).to_le_bytes())?;
-        self.disk.publish(&*self.file, self.draft, &SnapshotFile::name(manifest.proof.header.height))
+        self.disk.publish(&*self.file, self.draft, name)
     }
 }
 
@@ -127,7 +131,20 @@ impl SnapshotFile {
         height: Height,
         recent: &RecentTables,
     ) -> Result<Option<Self>, StoreError> {
-        let name = Self::name(height);
+        Self::open_with(disk, network, Self::name(height), recent)
+    }
+
+    /// A file of this layout under another name.
+    pub fn open_named(disk: &dyn Disk, network: &NetworkId, name: String) -> Result<Option<Self>, StoreError> {
+        Self::open_with(disk, network, name, &RecentTables::default())
+    }
+
+    fn open_with(
+        disk: &dyn Disk,
+        network: &NetworkId,
+        name: String,
+        recent: &RecentTables,
+    ) -> Result<Option<Self>, StoreError> {
         let Some(file) = disk.open(&name)?.filter(|_| name != BARRIER_FILE) else { return Ok(None) };
         let mut this = Self { name, file, table: Arc::default() };
         if !Preamble::check(&this.file.read(0, Preamble::BYTES)?, network, &this.name)? {
@@ -136,8 +153,9 @@ impl SnapshotFile {
         let end = this.file.size()? - WORD_BYTES;
         let tail = this.file.read(end - WORD_BYTES, 2 * WORD_BYTES as usize)?;
         let (_checksum, length): (u32, u32) = this.decode(&tail, end)?;
+        let key = (this.name.clone(), tail);
         this.table =
-            recent.get_or_read((height, tail), || this.read_table(end.saturating_sub(length.into()), end))?;
+            recent.get_or_read(key, || this.read_table(end.saturating_sub(length.into()), end))?;
         Ok(Some(this))
     }
 
@@ -158,6 +176,10 @@ impl SnapshotFile {
     pub fn manifest(&self) -> Result<Manifest, StoreError> {
         let &[start, end] = self.table.ends.last_chunk().expect("opening checked the table");
         self.decode(&self.chunk(start, end)?, start)
+    }
+
+    pub fn piece_count(&self) -> u32 {
+        self.table.ends.len() as u32 - 2
     }
 
     /// Empty past the last piece.

@@ -21,6 +21,7 @@ const GROUPS: u32 = 4;
 const TRANSFER_BYTES: u64 = 512;
 /// An overdue snapshot is written this many times as fast, or frequent restarts could cut every one short.
 const HASTE: u32 = 10;
+const OVERDUE_TURNS: u64 = 2;
 /// More would keep the other chores waiting.
 const PIECES_PER_STEP_MAX: u32 = 1000;
 /// A [`SnapshotPace`] lets the log grow by about so many segments while one snapshot is written.
@@ -77,14 +78,26 @@ pub(crate) struct Trigger {
     handoffs: Handoffs,
     /// That of the newest block.
     time: Timestamp,
-    transfers: u64,
+    pub transfers: u64,
     transfers_at_last: u64,
+    /// Restarts have cut two snapshots short, so the next does not wait for its turn.
+    is_overdue: bool,
 }
 
 impl Trigger {
-    /// At the genesis or a snapshot, whose block has `time`.
-    pub fn new(settings: Settings, handoffs: Handoffs, time: Timestamp, transfers: u64) -> Self {
-        Self { settings, baton: Arc::default(), handoffs, time, transfers, transfers_at_last: transfers }
+    /// At the `start` of a replay, which deltas may have taken beyond the `newest` snapshot or the genesis.
+    pub fn new(settings: Settings, handoffs: Handoffs, newest: Listed, start: Listed, size: StateSize) -> Self {
+        let Listed { time, transfers, .. } = start;
+        let actual = settings.for_state(size);
+        let is_overdue = turn_at(&actual, time) >= turn_at(&actual, newest.time) + OVERDUE_TURNS
+            && transfers.saturating_sub(newest.transfers) / OVERDUE_TURNS >= actual.snapshot_every_transfers;
+        let transfers_at_last = newest.transfers;
+        Self { settings, baton: Arc::default(), handoffs, time, transfers, transfers_at_last, is_overdue }
+    }
+
+    /// That of the newest block that has been counted, which has this `proof`.
+    pub fn manifest(&self, proof: TipProof) -> Manifest {
+        Manifest { proof, handoffs: self.handoffs.clone(), transfers: self.transfers, downloaded: false }
     }
 
     /// Follows every commit, replayed or new, with the `size` of the state before it. True if a snapshot is due after this one.
@@ -94,8 +107,8 @@ impl Trigger {
         let Some(newest) = commit.headers().next_back() else { return false };
         let (settings, before) =
             (self.settings.for_state(size), std::mem::replace(&mut self.time, newest.time));
-        turn_at(&settings, newest.time) != turn_at(&settings, before)
-            && self.transfers - self.transfers_at_last >= settings.snapshot_every_transfers
+        (self.is_overdue || turn_at(&settings, newest.time) != turn_at(&settings, before))
+            && self.transfers.saturating_sub(self.transfers_at_last) >= settings.snapshot_every_transfers
     }
 
     /// Does nothing while the last one is still being written.
@@ -105,11 +118,9 @@ impl Trigger {
             && let Some(proof) = TipProof::of(commit)
             && let Some(snapshot) = ledger.read().snapshot()
         {
-            let (handoffs, transfers) = (self.handoffs.clone(), self.transfers);
-            let manifest = Manifest { proof, handoffs, transfers, downloaded: false };
-            let is_overdue = !matches!(*baton, Baton::Free);
-            *baton = Baton::Taken { taken: Box::new((snapshot, manifest)), is_overdue };
-            self.transfers_at_last = transfers;
+            let is_overdue = std::mem::take(&mut self.is_overdue) || !matches!(*baton, Baton::Free);
+            *baton = Baton::Taken { taken: Box::new((snapshot, self.manifest(proof))), is_overdue };
+            self.transfers_at_last = self.transfers;
         }
     }
 

@@ -20,7 +20,10 @@ fn for_each_seed(run: impl Fn(&mut Machine, &mut ChaCha8Rng)) {
             let mut random = ChaCha8Rng::seed_from_u64(seed);
             let segment_bytes = 1 << random.random_range(9..17);
             let settings = [SETTINGS, NO_SNAPSHOTS, PRUNING][random.random_range(..3usize)];
-            run(&mut Machine::new(&chain, Settings { segment_bytes, ..settings }), &mut random);
+            for delta_every_transfers in [u64::MAX, 1 + seed % 8] {
+                let settings = Settings { segment_bytes, delta_every_transfers, ..settings };
+                run(&mut Machine::new(&chain, settings), &mut random.clone());
+            }
         }
     }
 }

@@ -18,6 +18,7 @@ pub const SETTINGS: Settings = Settings {
     segment_bytes: 8 << 10,
     snapshot_period: Duration::from_secs(8),
     snapshot_every_transfers: 5,
+    delta_every_transfers: u64::MAX,
     name_pages_per_run: 2,
     activity_marks_per_run: 40,
     retain: None,

@@ -4,6 +4,7 @@ mod activity;
 mod anchors;
 mod chain;
 mod damage;
+mod deltas;
 mod download;
 mod faults;
 mod formats;

@@ -72,6 +72,9 @@ impl Cluster {
             self.run_for(Duration::from_millis(10));
             for &machine in machines {
                 if self.machines[machine].process.as_ref().is_some_and(|its| its.engine.is_drained()) {
+                    let process = self.process(machine);
+                    process.executor.finish();
+                    process.chores.finish().expect("its disk works");
                     self.kill(machine);
                 }
             }

@@ -170,6 +170,7 @@ impl Cluster {
             me: self.machines[machine].validator,
             segment_bytes: self.setup.segment_bytes,
             snapshot_every_transfers: self.setup.snapshot_every_transfers,
+            delta_every_transfers: self.setup.delta_every_transfers,
             retain: self.setup.retain,
             snapshot_period: self.setup.snapshot_period,
             ..Settings::default()

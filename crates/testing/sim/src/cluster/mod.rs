@@ -61,6 +61,7 @@ pub struct Setup {
     pub segment_bytes: u32,
     pub snapshot_period: Duration,
     pub snapshot_every_transfers: u64,
+    pub delta_every_transfers: u64,
     /// How long history is kept, if not for ever.
     pub retain: Option<Duration>,
     /// Gives the validators the smallest cap on buffers that they accept, in place of the default.
@@ -86,6 +87,7 @@ impl Setup {
             segment_bytes: 32 << 10,
             snapshot_period: Duration::from_secs(1),
             snapshot_every_transfers: 25,
+            delta_every_transfers: u64::MAX,
             retain: None,
             map: None,
             is_cramped: false,

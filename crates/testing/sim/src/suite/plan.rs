@@ -188,6 +188,7 @@ pub(super) fn machines(dice: &mut Dice, setup: Setup) -> Setup {
         segment_bytes: dice.pick(&[4 << 10, 32 << 10]),
         snapshot_period: millis(dice, &[200, 1_000]),
         snapshot_every_transfers: dice.pick(&[1, 25]),
+        delta_every_transfers: [u64::MAX, 2, 10][(setup.seed / 16 % 3) as usize],
         retain: dice.percent(40).then(|| millis(dice, &[0, 1_000])),
         is_cramped: dice.percent(30),
         ..setup
