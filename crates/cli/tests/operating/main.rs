@@ -30,6 +30,7 @@ mod short_genesis;
 mod slow_lines;
 mod sole_holders;
 mod status;
+mod stopping;
 mod suspension;
 mod switches;
 mod testnet;

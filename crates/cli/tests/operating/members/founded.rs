@@ -143,6 +143,42 @@ fn move_and_replace(Net { processes, folder }: &mut Net) {
 }
 
 #[test]
+fn an_observer_is_promoted_under_a_new_key_and_the_members_clients_stay_admitted() {
+    let mut net = found();
+    admit(&mut net);
+    let (Net { processes, folder }, member) = (&mut net, ValidatorId(2));
+    let address = free_address();
+    processes.kill(member);
+    fs::rename(folder.path("validator-2"), folder.path("dead")).unwrap();
+    let mut observer = crate::observers::fixture::Observer::ready(folder, "--net dead/client --dir standby");
+    let promote = |dir: &str| {
+        format!("validator promote --from standby --dir {dir} --net dead/client --key dead/operator.key --address {address}")
+    };
+    folder.run(&promote("validator-2")).fails(2, "its observer is running");
+    observer.kill();
+    folder.run(&promote("dead")).fails(2, "a validator is set up here already");
+    folder.run(&promote("draft")).fails(2, "use a new folder");
+
+    // A link to nowhere fails the last step, after the orders and the move.
+    let failing = folder.spawn(&promote("validator-2"));
+    step_until(&failing, || folder.path("validator-2/promoting").exists());
+    std::os::unix::fs::symlink("nowhere/at/all", folder.path("validator-2/config.toml")).unwrap();
+    signal(&failing, rustix::process::Signal::CONT);
+    Ran::of(failing).fails(2, "config.toml");
+    fs::remove_file(folder.path("validator-2/config.toml")).unwrap();
+    let report = folder.run(&promote("validator-2")).done();
+
+    assert_ne!(folder.read("validator-2/validator.key"), folder.read("dead/validator.key"));
+    assert!(folder.read("dead/client/checkpoint.json").contains(report["key"].as_str().unwrap()));
+    assert!(folder.path("validator-2/data").exists() && !folder.path("standby/data").exists());
+    processes.start(member).unwrap();
+    [0, 2].into_iter().for_each(|viewer| await_voters(folder, viewer, &[0, 1, 2, 3]));
+    for validator in [0, 2] {
+        eventually(|| folder.run(&format!("status --net dead/client --validator {validator}")).exit == 0);
+    }
+}
+
+#[test]
 fn an_unusable_address_is_not_posted_and_spoils_no_new_folder() {
     let Net { processes: _running, folder } = &found();
     run(folder, 1, "member post --api-address ::1:7401 --key HOME/operator.key")
