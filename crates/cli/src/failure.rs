@@ -144,6 +144,10 @@ impl Failure {
         self.code == "conflict"
     }
 
+    pub fn message(&self) -> &str {
+        &self.message
+    }
+
     pub fn exit(&self) -> Exit {
         self.exit
     }

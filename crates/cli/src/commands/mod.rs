@@ -26,11 +26,13 @@ mod old_names;
 mod operator;
 mod order;
 mod outcome;
+mod promote;
 mod receipt;
 mod recover;
 mod redeem;
 mod statement;
 mod status;
+mod stop;
 mod submit;
 mod switch;
 mod testnet;
@@ -50,6 +52,7 @@ pub enum Command {
     Demo(demo::Args),
     Testnet(testnet::Args),
     Node(node::Args),
+    Stop(stop::Args),
     Observer(observer::Args),
     Status(status::Args),
     Bench(Box<bench::Args>),
@@ -96,6 +99,7 @@ impl Command {
             Self::Demo(args) => block_on(demo::run(args)),
             Self::Testnet(args) => block_on(testnet::run(args, json)),
             Self::Node(args) => node::run(args),
+            Self::Stop(args) => block_on(stop::run(args)),
             Self::Observer(args) => observer::run(args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Bench(args) => bench::run(*args),

@@ -33,10 +33,15 @@ enum Order {
         #[command(flatten)]
         options: OrderOptions,
     },
+    /// Turn a stopped observer into the validator, in place of a lost machine. It orders a new key, and posts the new address
+    Promote(super::promote::Args),
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let Order::Rekey { new_key, accept_stall, storing, options } = args.order;
+    let (new_key, accept_stall, storing, options) = match args.order {
+        Order::Rekey { new_key, accept_stall, storing, options } => (new_key, accept_stall, storing, options),
+        Order::Promote(args) => return super::promote::run(args).await,
+    };
     let key = key_file::read(&new_key)?;
     let make = |network: &_, member| {
         let plain = MemberOrder::rekey_validator(network, member, &key);

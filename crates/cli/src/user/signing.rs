@@ -15,7 +15,7 @@ pub fn test_keys(genesis: &Genesis, option: &str) -> Result<TestNetwork, Failure
 }
 
 /// Who signs a member's order.
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct OperatorOptions {
     /// The member's operator key
     #[arg(long, value_name = "FILE")]

@@ -35,6 +35,9 @@ pub struct PeerStatus {
     /// Connected, and heard from lately.
     pub live: bool,
     pub voting: bool,
+    /// It has announced a planned stop, and has not come back yet.
+    #[serde(default)]
+    pub draining: bool,
     /// By its own word.
     pub height: Height,
     pub round_trip_us: Option<u64>,

@@ -1,8 +1,8 @@
 mod list;
 mod motion;
-mod newcomer;
+pub mod newcomer;
 mod now;
-mod post;
+pub mod post;
 mod resume;
 
 pub use self::motion::require_ready;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use switchyard_client::{
-    Credentials, Network, Signer, certificate_fingerprint, create_folder, key_file, write_genesis,
+    Client, Credentials, Network, Signer, certificate_fingerprint, create_folder, key_file, write_genesis,
 };
 use switchyard_node::ports::Host;
 use switchyard_node::{CONFIG_FILE, Config};
@@ -22,7 +22,7 @@ use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::document::Document;
 
-const KEY_FILE: &str = "validator.key";
+pub const KEY_FILE: &str = "validator.key";
 
 /// As a newcomer, make your TLS identities and sign your application. Works offline
 #[derive(clap::Args)]
@@ -89,16 +89,8 @@ pub fn apply(ApplyArgs { file, name, address, dir, key, net }: ApplyArgs) -> Res
     if let Some(flaw) = sign(contact.clone())?.flaw() {
         return Err(Failure::input("usage", flaw));
     }
-    create_folder(&clients)?;
-    for name in [Network::ADDRESS_FILE, Network::ROSTER_FILE, Network::CHECKPOINT_FILE, Network::GENESIS_FILE]
-    {
-        Some(net.join(name))
-            .filter(|path| path.exists())
-            .map(|path| copy(&path, &clients.join(name)))
-            .transpose()?;
-    }
-    if let Some(theirs) = &network.tls {
-        copy(&theirs.ca, &own.ca)?;
+    copy_public_files(&net, &network, &clients)?;
+    if network.tls.is_some() {
         let api_certificate = dir.join(own_tls_files().certificate);
         write_credentials(&dir, "validator", &address)?;
         contact.api_certificates = Some(vec![certificate_fingerprint(&api_certificate)?]);
@@ -116,6 +108,19 @@ pub fn apply(ApplyArgs { file, name, address, dir, key, net }: ApplyArgs) -> Res
         );
     }
     Ok(Report::new(text, json!({ "fingerprint": fingerprint, "net": clients.display().to_string() })))
+}
+
+/// Fills the folder for a validator's own `clients` from the folder `net`, which holds the `network`.
+pub fn copy_public_files(net: &Path, network: &Network, clients: &Path) -> Result<(), Failure> {
+    create_folder(clients)?;
+    for name in [Network::ADDRESS_FILE, Network::ROSTER_FILE, Network::CHECKPOINT_FILE, Network::GENESIS_FILE]
+    {
+        Some(net.join(name))
+            .filter(|path| path.exists())
+            .map(|path| copy(&path, &clients.join(name)))
+            .transpose()?;
+    }
+    network.tls.iter().try_for_each(|theirs| copy(&theirs.ca, &Credentials::in_folder(clients).ca))
 }
 
 pub async fn join(JoinArgs { dir, observer, listen }: JoinArgs) -> Result<Report, Failure> {
@@ -140,15 +145,28 @@ pub async fn join(JoinArgs { dir, observer, listen }: JoinArgs) -> Result<Report
     let host = host.ok_or_else(|| {
         Failure::file(&clients.join(Network::ROSTER_FILE), "it lacks this member's address")
     })?;
-    let peers = addresses.into_iter().map(|addresses| addresses.peer).collect();
-    let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, listen.open_at(&host));
+    set_up(&client, member, &host, &dir, observer.as_deref(), &listen).await
+}
+
+/// Sets up the validator of a `member` that the network knows at `host`. The folder has its key and its TLS files already.
+pub async fn set_up(
+    client: &Client,
+    member: ValidatorId,
+    host: &Host,
+    dir: &Path,
+    observer: Option<&Path>,
+    listen: &ListenOptions,
+) -> Result<Report, Failure> {
+    let (epochs, clients) = (client.epochs(), dir.join(CLIENT_FOLDER));
+    let peers = client.network().newest_addresses().into_iter().map(|addresses| addresses.peer).collect();
+    let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, listen.open_at(host));
     config.api_tls = client.network().tls.as_ref().map(|_| own_tls_files());
-    match observer.as_ref().map(|folder| folder.join(Network::GENESIS_FILE)).filter(|path| path.exists()) {
+    match observer.map(|folder| folder.join(Network::GENESIS_FILE)).filter(|path| path.exists()) {
         Some(fetched) => copy(&fetched, &dir.join(&config.genesis))?,
         None => write_genesis(&dir.join(&config.genesis), &client.whole_genesis().await?)?,
     }
-    write_checkpoint(&dir, &epochs)?;
-    observer.map(|folder| take_data(&folder, &dir.join(&config.data))).transpose()?;
+    write_checkpoint(dir, &epochs)?;
+    observer.map(|folder| take_data(folder, &dir.join(&config.data))).transpose()?;
     // There is no mark, so the validator rejoins before it votes. That is safe even if this has run on another machine too.
     config.create(&dir.join(CONFIG_FILE))?;
     let (config, net) = (dir.join(CONFIG_FILE).display().to_string(), clients.display().to_string());
@@ -158,17 +176,22 @@ pub async fn join(JoinArgs { dir, observer, listen }: JoinArgs) -> Result<Report
     Ok(Report::new(text, json!({ "validator": member, "config": config, "net": net })))
 }
 
-fn require_no_validator(folder: &Path) -> Result<(), Failure> {
+pub fn require_no_validator(folder: &Path) -> Result<(), Failure> {
     let path = folder.join(CONFIG_FILE);
     if path.exists() { Err(Failure::file(&path, "a validator is set up here already")) } else { Ok(()) }
 }
 
+/// No observer runs in the folder while the result lives.
+pub fn lock_observer(folder: &Path) -> Result<File, Failure> {
+    require_no_validator(folder)?;
+    let lock = File::open(folder).map_err(|error| Failure::file(folder, error))?;
+    lock.try_lock().map_err(|_| Failure::file(folder, "its observer is running: stop it first"))?;
+    Ok(lock)
+}
+
 /// A run that was cut short may have moved the data already.
 fn take_data(observer: &Path, destination: &Path) -> Result<(), Failure> {
-    require_no_validator(observer)?;
-    let (lock, data) =
-        (File::open(observer).map_err(|error| Failure::file(observer, error))?, observer.join("data"));
-    lock.try_lock().map_err(|_| Failure::file(observer, "its observer is running: stop it first"))?;
+    let (_lock, data) = (lock_observer(observer)?, observer.join("data"));
     if destination.exists() && !data.exists() {
         return Ok(());
     }

@@ -157,6 +157,7 @@ pub fn sample_peer(number: u16) -> switchyard_engine::PeerStatus {
         validator: ValidatorId(number),
         live: true,
         voting: true,
+        draining: false,
         height: Height(9),
         round_trip_us: None,
         sync_us: 500,

@@ -99,8 +99,8 @@ async fn await_turn(process: &Process, me: ValidatorId, args: &Args) -> Result<(
         if Instant::now() >= deadline {
             return Err(obstacle);
         }
-        if said != obstacle.to_string() {
-            said = obstacle.to_string();
+        if said != obstacle.message() {
+            said = obstacle.message().into();
             note!("waiting: {said}");
         }
         sleep(POLL_INTERVAL).await;

@@ -5,7 +5,7 @@ mod carried;
 mod custody;
 mod damage;
 mod disks;
-mod fixture;
+pub mod fixture;
 mod gaps;
 mod notes;
 mod replaced_keys;
