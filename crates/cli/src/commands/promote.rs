@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use switchyard_client::{
-    Client, Credentials, Network, Placement, certificate_fingerprint, create_folder, key_file, read_genesis, write_file,
+    Client, Credentials, Network, Placement, certificate_fingerprint, create_folder, key_file, read_genesis,
+    write_file,
 };
 use switchyard_node::ports::Host;
 use switchyard_types::*;
@@ -65,12 +66,17 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         let report = options.give_made(|_, _| order, |_| None, Risks::default()).await?;
         let status = report.field("status").as_str().unwrap_or_default().to_owned();
         let refusal = format!("the new {step} was refused as {status}. Run this again with another --dir");
-        (status == Outcome::Settled.name()).then_some(report).ok_or_else(|| Failure::refused("refused", refusal))
+        (status == Outcome::Settled.name())
+            .then_some(report)
+            .ok_or_else(|| Failure::refused("refused", refusal))
     };
     let rekey = MemberOrder::rekey_validator(client.network_id(), member, &key);
     let rekeyed = give("key", rekey.twin().unwrap_or(rekey)).await?;
     if rekeyed.field("checkpoint").is_null() {
-        return Err(Failure::unknown("unknown", "no checkpoint holds the new key yet: run the same command again"));
+        return Err(Failure::unknown(
+            "unknown",
+            "no checkpoint holds the new key yet: run the same command again",
+        ));
     }
     give("address", MemberOrder::PostContact(contact.into())).await?;
 
@@ -87,7 +93,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 
 /// A run that was cut short may have moved it already.
 fn require_data(observer: &Path, folder: &Path, network: &NetworkId) -> Result<(), Failure> {
-    let (genesis, has_moved) = (observer.join(Network::GENESIS_FILE), folder.join(MARKER_FILE).exists() && folder.join("data").exists());
+    let (genesis, has_moved) = (
+        observer.join(Network::GENESIS_FILE),
+        folder.join(MARKER_FILE).exists() && folder.join("data").exists(),
+    );
     if !observer.join("data").is_dir() && !has_moved {
         return Err(Failure::file(observer, "it holds no observer's data"));
     }
@@ -111,7 +120,12 @@ fn new_key(folder: &Path) -> Result<SecretKey, Failure> {
 }
 
 /// What to post, and what the operator should know of it. Every client certificate that the member has posted stays.
-async fn new_contact(client: &Client, member: ValidatorId, folder: &Path, address: &Host) -> Result<(Contact, String), Failure> {
+async fn new_contact(
+    client: &Client,
+    member: ValidatorId,
+    folder: &Path,
+    address: &Host,
+) -> Result<(Contact, String), Failure> {
     let mut contact = contact_at(address);
     if client.network().tls.is_none() {
         return Ok((contact, String::new()));
@@ -127,7 +141,10 @@ async fn new_contact(client: &Client, member: ValidatorId, folder: &Path, addres
         kept.len(),
         folder.join(&tls.client_authority).display()
     );
-    contact.api_certificates = Some(vec![certificate_fingerprint(&folder.join(own_tls_files().certificate))?]);
+    contact.api_certificates =
+        Some(vec![certificate_fingerprint(&folder.join(own_tls_files().certificate))?]);
     contact.client_certificates = Some([kept, vec![own]].concat());
-    contact.flaw().map_or(Ok((contact, remarks)), |flaw| Err(Failure::input("usage", format!("{flaw}: withdraw one first"))))
+    contact.flaw().map_or(Ok((contact, remarks)), |flaw| {
+        Err(Failure::input("usage", format!("{flaw}: withdraw one first")))
+    })
 }

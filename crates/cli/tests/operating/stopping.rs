@@ -18,7 +18,9 @@ fn members_that_all_stop_at_once_take_turns_and_no_payment_fails() {
     let (folder, is_over) = (&*folder, &AtomicBool::new(false));
     let pay = |payer: u32| {
         let turns = std::iter::repeat(()).take_while(|()| !is_over.load(Relaxed));
-        turns.inspect(|()| _ = folder.run(&format!("transfer --from {payer} --to 7 --amount 1")).done()).count()
+        turns
+            .inspect(|()| _ = folder.run(&format!("transfer --from {payer} --to 7 --amount 1")).done())
+            .count()
     };
     let mut roll = || {
         let mut commands = BTreeMap::from([0, 1, 2, 3].map(|its| (its, folder.spawn(&stop(its)))));
@@ -51,7 +53,8 @@ fn a_validator_that_cannot_be_spared_keeps_running_and_a_stale_pid_file_ends_no_
     folder.await_status(|_| folder.run(&format!("{} --check", stop(0))).exit == 0);
     folder.run(&format!("{} --check --spare 1", stop(0))).fails(3, "cannot spare any validator");
     processes.kill(ValidatorId(3));
-    folder.await_status(|_| folder.run(&format!("{} --check", stop(0))).json["down"] == serde_json::json!([3]));
+    folder
+        .await_status(|_| folder.run(&format!("{} --check", stop(0))).json["down"] == serde_json::json!([3]));
     folder.run(&format!("{} --timeout 0.5", stop(0))).fails(3, "down or behind already: 3");
 
     folder.write("validator-3/pid", &processes.pid(ValidatorId(1)).unwrap().to_string());

@@ -90,7 +90,9 @@ impl Night {
         });
         self.parent = proposal.anchor();
         let Replica { executor, writer, .. } = &mut self.replica;
-        let execution = executor.run(LedgerJob::Execute { proposal: proposal.clone(), batches: batches.clone() }).unwrap();
+        let execution = executor
+            .run(LedgerJob::Execute { proposal: proposal.clone(), batches: batches.clone() })
+            .unwrap();
         let slot = Slot { kind: SEAL, round: Round(0), sequence: self.parent.sequence };
         let statement = Statement { slot, subject: self.parent.id, claim: Claim::None };
         let successes = execution.outcomes.iter().filter(|outcome| outcome.is_success()).count();
@@ -98,13 +100,16 @@ impl Night {
             (vec![Step { proposal, batches, execution }], Certificate { statement, signatures: Vec::new() });
         let commit = std::sync::Arc::new(Commit { epoch, steps, certificate });
         executor.run(LedgerJob::Commit(commit.clone()));
-        writer.append(&[Record::Commit(commit)], self.parent.sequence.0.is_multiple_of(80).then_some(0)).unwrap();
+        writer
+            .append(&[Record::Commit(commit)], self.parent.sequence.0.is_multiple_of(80).then_some(0))
+            .unwrap();
         writer.finish().unwrap();
         successes
     }
 
     fn run(mut self, seconds: u32) {
-        let (blocks, began) = (Duration::from_secs(seconds.into()).div_duration_f64(BLOCK_INTERVAL) as usize, self.time);
+        let (blocks, began) =
+            (Duration::from_secs(seconds.into()).div_duration_f64(BLOCK_INTERVAL) as usize, self.time);
         let (mut successes, mut steps) = (0, Vec::new());
         for block in 0..blocks {
             successes += self.block();
@@ -128,14 +133,16 @@ impl Night {
 fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let number = |place: usize| arguments.get(place).map(|text| text.parse::<u32>().expect("a number"));
-    let (accounts, cores) = number(1).zip(number(2)).expect("the arguments are FOLDER ACCOUNTS CORES [SECONDS]");
+    let (accounts, cores) =
+        number(1).zip(number(2)).expect("the arguments are FOLDER ACCOUNTS CORES [SECONDS]");
     let test = TestNetwork::new(1, accounts, 1);
     let genesis = test.genesis(Committee::new(49), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
     let (folder, first) = (Path::new(&arguments[0]), genesis.account(AccountId(0)).unwrap());
     let disks = Disks::real(&folder.join("data"), folder).unwrap();
     let start = || {
         let account = |number: u32| {
-            let chance = u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_pow(3);
+            let chance =
+                u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_pow(3);
             let (key, member) = (key_of(AccountId(number)), ValidatorId((number % KEYS % 49) as u16));
             Account { key, member, balance: 1000 + (chance >> (34 + chance % 20)), ..first }
         };
@@ -149,7 +156,16 @@ fn main() {
         set_up(&disks, &genesis).unwrap();
         let (replica, terms) = (start(), Terms::of(Generation::first(&genesis.id())));
         let (parent, random) = (replica.recovered.tip.anchor.clone(), ChaCha8Rng::seed_from_u64(1));
-        return Night { replica, accounts, terms, parent, time: genesis.time, random, accepts: VecDeque::new() }.run(seconds);
+        return Night {
+            replica,
+            accounts,
+            terms,
+            parent,
+            time: genesis.time,
+            random,
+            accepts: VecDeque::new(),
+        }
+        .run(seconds);
     }
     std::mem::forget(start());
 }

@@ -33,7 +33,12 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub(crate) fn new(ledger: Arc<RwLock<AnyLedger>>, archive: Arc<Archive>, trigger: Trigger, deltas: DeltaTrigger) -> Self {
+    pub(crate) fn new(
+        ledger: Arc<RwLock<AnyLedger>>,
+        archive: Arc<Archive>,
+        trigger: Trigger,
+        deltas: DeltaTrigger,
+    ) -> Self {
         Self { ledger, archive, trigger, deltas, proof: None, is_stopped: false, skimmed_transfers: 0 }
     }
 

@@ -89,9 +89,14 @@ impl Origins<'_> {
             }
         }
         let Self { genesis, protocols, .. } = *self;
-        let anchor =
-            Stop { base: Base::genesis(genesis), listed: Listed::genesis(genesis), handoffs: Handoffs::default() };
-        let apply = |deltas: Deltas| deltas.apply(genesis, DeltaBase::Genesis(Ledger::new(genesis, accounts()).into()));
+        let anchor = Stop {
+            base: Base::genesis(genesis),
+            listed: Listed::genesis(genesis),
+            handoffs: Handoffs::default(),
+        };
+        let apply = |deltas: Deltas| {
+            deltas.apply(genesis, DeltaBase::Genesis(Ledger::new(genesis, accounts()).into()))
+        };
         let (advanced, ledger) = Deltas::after(Height(0), log_end, self, archive)?.and_then(apply).unzip();
         let ledger = ledger.unwrap_or_else(|| AnyLedger::new(genesis, accounts(), protocols));
         Ok(Origin { anchor, advanced, ledger, lacks_names })
@@ -108,7 +113,9 @@ impl Origins<'_> {
     fn load(&self, height: Height, log_end: Point, archive: &Archive) -> Result<Origin, Flaw> {
         let (file, manifest) = self.open(height)?;
         let anchor = Stop::of(manifest, self.genesis)?;
-        let apply = |deltas: Deltas| deltas.apply(self.genesis, DeltaBase::Snapshot(&|number| file.piece(number).ok()));
+        let apply = |deltas: Deltas| {
+            deltas.apply(self.genesis, DeltaBase::Snapshot(&|number| file.piece(number).ok()))
+        };
         let (advanced, ledger) = Deltas::after(height, log_end, self, archive)?.and_then(apply).unzip();
         let ledger = ledger.map_or_else(|| self.restore(&file, &anchor.base.tip, archive), Ok)?;
         Ok(Origin { anchor, advanced, ledger, lacks_names: None })

@@ -51,7 +51,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let config = Config::load(&args.config)?;
     let me = config.validator;
     let report = |text: &str, stopped: bool| {
-        Ok(Report::new(format!("validator {me} {text}"), json!({ "validator": me, "safe": true, "stopped": stopped })))
+        Ok(Report::new(
+            format!("validator {me} {text}"),
+            json!({ "validator": me, "safe": true, "stopped": stopped }),
+        ))
     };
     let Some(process) = Process::find(&config)? else {
         let page = timeout(ANSWER_PATIENCE, page_at(config.listen.http)).await;
@@ -88,7 +91,8 @@ async fn await_turn(process: &Process, me: ValidatorId, args: &Args) -> Result<(
             Verdict::Sparable(found) => {
                 let (outlook, status) = *found;
                 let before = last.replace((status.wall_time, asked));
-                let is_fresh = before.is_some_and(|(time, at)| time < status.wall_time && at.elapsed() < STATUS_AGE_MAX);
+                let is_fresh =
+                    before.is_some_and(|(time, at)| time < status.wall_time && at.elapsed() < STATUS_AGE_MAX);
                 if is_fresh && outlook.is_turn_of(me, status.wall_time) {
                     break;
                 }
@@ -113,7 +117,9 @@ async fn judge(process: &Process, me: ValidatorId, spare: Option<usize>) -> Verd
     let Some(page) = page.filter(|page| page.validator == Some(me)) else {
         return Verdict::Wait(Failure::not_now("unavailable", "the validator's status page does not answer"));
     };
-    let Some(status) = page.engine.filter(|status| status.phase == Phase::Voting) else { return Verdict::Idle };
+    let Some(status) = page.engine.filter(|status| status.phase == Phase::Voting) else {
+        return Verdict::Idle;
+    };
     let outlook = Outlook::of(&status, spare);
     if outlook.can_spare(me) {
         return Verdict::Sparable(Box::new((outlook, status)));
@@ -123,7 +129,9 @@ async fn judge(process: &Process, me: ValidatorId, spare: Option<usize>) -> Verd
         0 => "the network cannot spare any validator, so a stop stalls it or leaves too few to spare".into(),
         allowed => {
             let listed = Vec::from_iter(down.iter().map(ToString::to_string)).join(", ");
-            format!("at most {allowed} may be down after a stop, and these validators are down or behind already: {listed}")
+            format!(
+                "at most {allowed} may be down after a stop, and these validators are down or behind already: {listed}"
+            )
         }
     };
     Verdict::Wait(Failure::not_now("not_enough_validators", message).with("down", down))

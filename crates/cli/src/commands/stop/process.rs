@@ -52,7 +52,11 @@ impl Process {
     /// A pid file outlasts a crash, and its number may since have gone to another program.
     pub fn is_running(&self) -> bool {
         let files = fs::read_dir(format!("/proc/{}/fd", self.pid.as_raw_nonzero()));
-        files.into_iter().flatten().flatten().any(|file| identity(&file.path()).is_ok_and(|its| its == self.data))
+        files
+            .into_iter()
+            .flatten()
+            .flatten()
+            .any(|file| identity(&file.path()).is_ok_and(|its| its == self.data))
     }
 
     pub async fn page(&self) -> Option<Page> {

@@ -33,7 +33,10 @@ impl Outlook {
     pub fn of(status: &EngineStatus, spare: Option<usize>) -> Self {
         let newest = status.height.max(status.network_height);
         let is_up = |peer: &PeerStatus| {
-            peer.live && peer.voting && !peer.draining && newest.0.saturating_sub(peer.height.0) <= LAG_BLOCKS_MAX
+            peer.live
+                && peer.voting
+                && !peer.draining
+                && newest.0.saturating_sub(peer.height.0) <= LAG_BLOCKS_MAX
         };
         let borne = status.peers.len().saturating_sub(status.quorum);
         Self {
@@ -60,7 +63,9 @@ impl Outlook {
 /// By how many places the order moves on in each turn. It depends on no member's options, and everybody comes first in time.
 fn stride(members: usize) -> usize {
     let reaches_all = |stride: &usize| (2..=*stride).all(|factor| stride % factor + members % factor > 0);
-    (usually_allowed(Committee::new(members).liars_max()).max(1)..).find(reaches_all).expect("there are primes")
+    (usually_allowed(Committee::new(members).liars_max()).max(1)..)
+        .find(reaches_all)
+        .expect("there are primes")
 }
 
 #[cfg(test)]
@@ -86,9 +91,12 @@ mod tests {
                 };
                 Vec::from_iter(members.iter().filter(is_down).copied())
             };
-            let outlook = Outlook { members: members.clone(), down: down_since(now - 2_500_000, &absences), allowed };
+            let outlook =
+                Outlook { members: members.clone(), down: down_since(now - 2_500_000, &absences), allowed };
             for &member in &members {
-                if absences[member.index()].is_none() && outlook.is_turn_of(member, Timestamp(now + skews[member.index()])) {
+                if absences[member.index()].is_none()
+                    && outlook.is_turn_of(member, Timestamp(now + skews[member.index()]))
+                {
                     absences[member.index()] = Some(now..now + random.random_range(4_000_000..10_000_000));
                 }
             }

@@ -152,7 +152,9 @@ fn an_observer_is_promoted_under_a_new_key_and_the_members_clients_stay_admitted
     fs::rename(folder.path("validator-2"), folder.path("dead")).unwrap();
     let mut observer = crate::observers::fixture::Observer::ready(folder, "--net dead/client --dir standby");
     let promote = |dir: &str| {
-        format!("validator promote --from standby --dir {dir} --net dead/client --key dead/operator.key --address {address}")
+        format!(
+            "validator promote --from standby --dir {dir} --net dead/client --key dead/operator.key --address {address}"
+        )
     };
     folder.run(&promote("validator-2")).fails(2, "its observer is running");
     observer.kill();

@@ -114,7 +114,8 @@ fn pages_of(column: usize, outline: &Outline, source: &Source, deltas: &[Delta])
     let (count, is_sparse) = (pages_in(outline, column), column == Table::ALL.len());
     let slabs = parallel::map((0..count).step_by(SLAB_PAGES), |first| {
         let positions = first..count.min(first + SLAB_PAGES);
-        let mut pages: Vec<_> = positions.map(|position| source.page(column, position)).collect::<Option<_>>()?;
+        let mut pages: Vec<_> =
+            positions.map(|position| source.page(column, position)).collect::<Option<_>>()?;
         deltas.iter().for_each(|delta| delta.write_into(column, first, &mut pages));
         let hash = |bytes: Vec<u8>| match is_sparse && bytes.iter().all(|byte| *byte == 0) {
             true => Page::default(),
@@ -138,9 +139,9 @@ impl Ledger {
         let outline: Outline = decode(&last.outline)?;
         let source = match base {
             DeltaBase::Snapshot(read) => Source::Snapshot(decode::<Outline>(&read(0)?)?.into(), read),
-            DeltaBase::Genesis(ledger) => {
-                Source::Genesis(ledger.state.into_pages().map(|its| its.into_iter().map(Mutex::new).collect()))
-            }
+            DeltaBase::Genesis(ledger) => Source::Genesis(
+                ledger.state.into_pages().map(|its| its.into_iter().map(Mutex::new).collect()),
+            ),
         };
         let pages = parallel::map(0..COLUMNS, |column| pages_of(column, &outline, &source, deltas));
         restorer.take_checked_pages(pages.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten());

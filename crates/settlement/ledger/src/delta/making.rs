@@ -102,7 +102,8 @@ impl DeltaMaker {
 
     /// It may borrow the ledger that it is of, for a moment.
     pub fn next_piece(&mut self, lend: &Lend<Ledger>) -> Option<Vec<u8>> {
-        let piece = self.small_pieces.pop_front().or_else(|| self.next_ids()).or_else(|| self.next_cells(lend));
+        let piece =
+            self.small_pieces.pop_front().or_else(|| self.next_ids()).or_else(|| self.next_cells(lend));
         piece.as_ref().map(encode)
     }
 

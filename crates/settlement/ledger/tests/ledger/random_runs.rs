@@ -294,7 +294,8 @@ impl Run {
                 Some(_) => DeltaBase::Snapshot(&read),
                 None => DeltaBase::Genesis(Chain::of(chain.genesis.clone()).ledger.into()),
             };
-            let ledger = Ledger::from_deltas(&chain.genesis, &tip, base, deltas).expect("the deltas are whole");
+            let ledger =
+                Ledger::from_deltas(&chain.genesis, &tip, base, deltas).expect("the deltas are whole");
             assert!(pieces_of(&ledger).eq(expected), "the deltas give another state than the witness's");
         }
         if chain.ledger.certified().height > Height(0) {

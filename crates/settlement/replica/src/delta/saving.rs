@@ -104,13 +104,15 @@ impl DeltaWriter {
     pub fn step(&mut self, ledger: &RwLock<AnyLedger>) -> Result<bool, StoreError> {
         if self.job.is_none() {
             let Some((maker, manifest)) = self.queue.lock().waiting.pop_front() else { return Ok(false) };
-            let pieces_per_step = (maker.piece_count() / STEPS).clamp(PIECES_PER_STEP_MIN, PIECES_PER_STEP_MAX);
+            let pieces_per_step =
+                (maker.piece_count() / STEPS).clamp(PIECES_PER_STEP_MIN, PIECES_PER_STEP_MAX);
             let writer = SnapshotWriter::new(&self.disk, DRAFT, &self.network)?;
             self.job = Some(Job { maker, manifest, writer, pieces_per_step, pieces_written: 0 });
         }
         let mut job = self.job.take().expect("a job has just been begun");
         for _ in 0..job.pieces_per_step {
-            let piece = job.maker.next_piece(&|read| read(ledger.read().live().expect("no upgrade is undone")));
+            let piece =
+                job.maker.next_piece(&|read| read(ledger.read().live().expect("no upgrade is undone")));
             let Some(piece) = piece else { return self.finish(job) };
             job.writer.put(job.pieces_written, piece)?;
             job.pieces_written += 1;

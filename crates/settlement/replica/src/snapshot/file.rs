@@ -135,7 +135,11 @@ impl SnapshotFile {
     }
 
     /// A file of this layout under another name.
-    pub fn open_named(disk: &dyn Disk, network: &NetworkId, name: String) -> Result<Option<Self>, StoreError> {
+    pub fn open_named(
+        disk: &dyn Disk,
+        network: &NetworkId,
+        name: String,
+    ) -> Result<Option<Self>, StoreError> {
         Self::open_with(disk, network, name, &RecentTables::default())
     }
 
@@ -154,8 +158,7 @@ impl SnapshotFile {
         let tail = this.file.read(end - WORD_BYTES, 2 * WORD_BYTES as usize)?;
         let (_checksum, length): (u32, u32) = this.decode(&tail, end)?;
         let key = (this.name.clone(), tail);
-        this.table =
-            recent.get_or_read(key, || this.read_table(end.saturating_sub(length.into()), end))?;
+        this.table = recent.get_or_read(key, || this.read_table(end.saturating_sub(length.into()), end))?;
         Ok(Some(this))
     }
 

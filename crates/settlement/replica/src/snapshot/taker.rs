@@ -86,7 +86,13 @@ pub(crate) struct Trigger {
 
 impl Trigger {
     /// At the `start` of a replay, which deltas may have taken beyond the `newest` snapshot or the genesis.
-    pub fn new(settings: Settings, handoffs: Handoffs, newest: Listed, start: Listed, size: StateSize) -> Self {
+    pub fn new(
+        settings: Settings,
+        handoffs: Handoffs,
+        newest: Listed,
+        start: Listed,
+        size: StateSize,
+    ) -> Self {
         let Listed { time, transfers, .. } = start;
         let actual = settings.for_state(size);
         let is_overdue = turn_at(&actual, time) >= turn_at(&actual, newest.time) + OVERDUE_TURNS

@@ -46,7 +46,8 @@ fn a_start_replays_only_what_follows_the_newest_delta() {
 #[test]
 fn a_planned_stop_leaves_nothing_to_replay() {
     let chain = Chain::new(1, 40);
-    let (machine, mut process) = Machine::at_tip(&chain, Settings { delta_every_transfers: 1000, ..NO_SNAPSHOTS });
+    let (machine, mut process) =
+        Machine::at_tip(&chain, Settings { delta_every_transfers: 1000, ..NO_SNAPSHOTS });
     assert!(machine.files(".delta").is_empty());
     process.replica.executor.finish();
     process.replica.chores.finish().unwrap();
@@ -74,7 +75,9 @@ fn a_damaged_or_missing_delta_leaves_those_before_it_and_the_next_delta_closes_t
         drop(copy.run_to(usize::MAX));
         assert_eq!(replayed_from(&copy.start().unwrap()), newest_delta(&copy));
     };
-    for (harm, offset) in HARMS.iter().flat_map(|harm| machine.middles_of_chunks(victim).into_iter().map(move |at| (harm, at))) {
+    for (harm, offset) in
+        HARMS.iter().flat_map(|harm| machine.middles_of_chunks(victim).into_iter().map(move |at| (harm, at)))
+    {
         let copy = machine.backup();
         harm(&copy, victim, offset);
         falls_back(copy);
