@@ -2,6 +2,8 @@
 //!
 //! Their channels park a thread at once. One that spins and yields first costs a busy machine four turns a job.
 
+mod execution;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,6 +17,7 @@ use switchyard_engine::{Input, LedgerJob};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, Reader, Served, Writer};
 use switchyard_types::*;
 
+use self::execution::Pipeline;
 use crate::NodeError;
 use crate::clock::Clock;
 use crate::mailbox::{Letter, Mailbox};
@@ -40,7 +43,7 @@ enum Write {
 
 pub struct Workers {
     checks: Sender<Job<Check>>,
-    ledger: Sender<Job<LedgerJob>>,
+    ledger: Pipeline,
     log: Sender<Job<Write>>,
     history: Sender<(ValidatorId, Request)>,
     chores: Sender<DownloadInput>,
@@ -76,7 +79,6 @@ impl Workers {
     ) -> io::Result<Self> {
         let Storage { executor, writer, reader, chores, memory } = storage;
         memory.note_accounts(reader.ledger().read().accounts_executed());
-        let (counter, counted) = (reader.clone(), memory.clone());
         let (_running, running) = channel();
         let worker = Worker { mailbox, monitor, _running };
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
@@ -88,10 +90,14 @@ impl Workers {
         Ok(Self {
             checks: worker
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
+<<<<<<< HEAD
             ledger: worker.spawn("executor", move |worker, jobs| {
                 let _keeps_chores = keeps_chores;
                 worker.execute(executor, (&counter, &counted), jobs)
             })?,
+=======
+            ledger: Pipeline::start(&worker, executor, reader.clone(), memory.clone())?,
+>>>>>>> main
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
             chores,
@@ -108,7 +114,7 @@ impl Workers {
     }
 
     pub fn run(&self, job: LedgerJob) {
-        self.ledger.send((Instant::now(), job)).ok();
+        self.ledger.run(job);
     }
 
     pub fn write(&self, records: Vec<Record>, ticket: Option<u64>) {
@@ -214,6 +220,7 @@ impl Worker {
         Ok(())
     }
 
+<<<<<<< HEAD
     /// A seal follows its execution, and then waits for a write. So none leaves before its block's accounts are remembered.
     fn execute(
         &self,
@@ -233,6 +240,8 @@ impl Worker {
         Ok(())
     }
 
+=======
+>>>>>>> main
     /// All the writes that wait share one sync.
     fn write(
         &self,

@@ -11,6 +11,7 @@ use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::Words;
+use crate::holds::TryBounds;
 use crate::key_changes::KeyChangeBounds;
 use crate::members::Members;
 use crate::memo::ID_MEMO_BYTES;
@@ -129,10 +130,16 @@ impl Restorer {
         Some(())
     }
 
-    /// Takes all the pages, in their order, on the caller's word that they are those of the outline.
-    pub(crate) fn take_checked_pages(&mut self, pages: impl Iterator<Item = Page>) {
-        self.assembly.as_mut().expect("the outline comes first").pages.extend((1..).zip(pages));
-        self.pass_loose_pieces();
+    /// Takes all the pages and segments of ids, oldest first, on the caller's word that they are those of the outline.
+    pub(crate) fn take_checked(
+        &mut self,
+        pages: impl Iterator<Item = Page>,
+        ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
+    ) {
+        let assembly = self.assembly.as_mut().expect("the outline comes first");
+        assembly.pages.extend((1..).zip(pages));
+        self.next_piece = (1 + assembly.pages.len() + ids.len()) as u32;
+        assembly.ids = ids;
     }
 
     fn pass_loose_pieces(&mut self) {
@@ -166,6 +173,7 @@ impl Restorer {
             governance: outline.governance,
             added: outline.added,
             key_change_bounds: KeyChangeBounds::new(self.tip.header.time),
+            try_bounds: TryBounds::new(self.tip.header.time),
         };
         Ok(Ledger::at(state, self.tip.header, self.tip.anchor.id))
     }

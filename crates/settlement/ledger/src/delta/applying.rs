@@ -1,21 +1,26 @@
 //! Builds a ledger from an earlier state and the deltas since. Each page is brought up to date before it is hashed, and
 //! nothing is believed until the whole has the certified root.
 
-use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
 
+use bytes::BytesMut;
 use switchyard_application::Restore;
 use switchyard_parallel as parallel;
 use switchyard_types::*;
 
 use super::{COLUMNS, Cells, PerColumn, Piece, cells_in, shape_of};
 use crate::accounts::Words;
+use crate::memo::ID_MEMO_BYTES;
+use crate::register::{Extent, Segment};
 use crate::names::NamePage;
 use crate::pages::{Page, SLAB_PAGES, put_in_one_slab};
 use crate::snapshot::{PagePiece, Part};
 use crate::state::Outline;
-use crate::tables::{page_cells, page_of};
+use crate::tables::{page_cells, subtree_over};
 use crate::{Ledger, Restorer};
+
+type Ids = Segment<ID_MEMO_BYTES>;
 
 /// A delta that has been read back, and is not checked yet.
 #[derive(Default)]
@@ -56,18 +61,16 @@ impl Delta {
         Some((outline.added.book.closed_pages, open.before))
     }
 
-    /// `pages` are those of the column from position `first` on. An empty one stands for zeros.
-    fn write_into(&self, column: usize, first: usize, pages: &mut [Vec<u8>]) {
-        let (cell_bytes, cells) = (shape_of(column).cell_bytes(), page_cells(shape_of(column)));
-        let (start, pieces) = (first * cells, &self.cells[column]);
-        let is_earlier = |number: &u32| (*number as usize) < start;
+    /// `cells` are those of the column from number `first` on.
+    fn write_into(&self, column: usize, first: usize, cells: &mut [u8]) {
+        let (cell_bytes, pieces) = (shape_of(column).cell_bytes(), &self.cells[column]);
+        let is_earlier = |number: &u32| (*number as usize) < first;
         for piece in &pieces[pieces.partition_point(|its| its.numbers.last().is_some_and(is_earlier))..] {
             let all = piece.numbers.iter().zip(piece.bytes.chunks_exact(cell_bytes));
-            for (number, cell) in all.skip(piece.numbers.partition_point(is_earlier)) {
-                let place = (*number as usize).wrapping_sub(start);
-                let Some(page) = pages.get_mut(place / cells) else { return };
-                page.resize(cells * cell_bytes, 0);
-                page[place % cells * cell_bytes..][..cell_bytes].copy_from_slice(cell);
+            for (number, new) in all.skip(piece.numbers.partition_point(is_earlier)) {
+                let start = (*number as usize).saturating_sub(first) * cell_bytes;
+                let Some(cell) = cells.get_mut(start..start + cell_bytes) else { return };
+                cell.copy_from_slice(new);
             }
         }
     }
@@ -87,19 +90,21 @@ enum Source<'a> {
 }
 
 impl Source<'_> {
-    /// Empty if the state had no such page. Each may be asked for once.
-    fn page(&self, column: usize, position: usize) -> Option<Vec<u8>> {
+    /// Appends a page, unless that is blank or the state had none there. Each may be asked for once.
+    fn append_page(&self, column: usize, position: usize, slab: &mut BytesMut) -> Option<()> {
         match self {
-            Self::Genesis(pages) => match pages[column].get(position) {
-                Some(page) => Some(std::mem::take(&mut *page.lock().ok()?).bytes.to_vec()),
-                None => Some(Vec::new()),
-            },
-            Self::Snapshot(outline, _) if position >= pages_in(outline, column) => Some(Vec::new()),
+            Self::Genesis(pages) => {
+                if let Some(page) = pages[column].get(position) {
+                    slab.extend_from_slice(&std::mem::take(&mut *page.lock().ok()?).bytes);
+                }
+            }
+            Self::Snapshot(outline, _) if position >= pages_in(outline, column) => {}
             Self::Snapshot(outline, read) => {
                 let before: usize = (0..column).map(|earlier| pages_in(outline, earlier)).sum();
-                decode::<PagePiece>(&read((1 + before + position) as u32)?).map(|piece| piece.page)
+                slab.extend_from_slice(PagePiece::page_in(&read((1 + before + position) as u32)?)?);
             }
         }
+        Some(())
     }
 
     fn ids(&self, segment: u64) -> Option<Vec<u8>> {
@@ -111,24 +116,42 @@ impl Source<'_> {
 
 /// None unless they are the column that the `outline` names.
 fn pages_of(column: usize, outline: &Outline, source: &Source, deltas: &[Delta]) -> Option<Vec<Page>> {
-    let (count, is_sparse) = (pages_in(outline, column), column == Table::ALL.len());
+    let (count, shape) = (pages_in(outline, column), shape_of(column));
+    let page_bytes = page_cells(shape) * shape.cell_bytes();
     let slabs = parallel::map((0..count).step_by(SLAB_PAGES), |first| {
         let positions = first..count.min(first + SLAB_PAGES);
-        let mut pages: Vec<_> =
-            positions.map(|position| source.page(column, position)).collect::<Option<_>>()?;
-        deltas.iter().for_each(|delta| delta.write_into(column, first, &mut pages));
-        let hash = |bytes: Vec<u8>| match is_sparse && bytes.iter().all(|byte| *byte == 0) {
+        let mut slab = BytesMut::with_capacity(positions.len() * page_bytes);
+        for (position, filled) in positions.clone().zip(1..) {
+            source.append_page(column, position, &mut slab)?;
+            slab.resize(filled * page_bytes, 0);
+        }
+        deltas.iter().for_each(|delta| delta.write_into(column, first * page_cells(shape), &mut slab));
+        // Most accounts have never used a name, and their pages of counts take no memory.
+        let is_sparse = column == Table::ALL.len();
+        let hash = |bytes: BytesMut| match is_sparse && bytes.iter().fold(0, |any, byte| any | byte) == 0 {
             true => Page::default(),
-            false => page_of(shape_of(column), bytes),
+            false => Page { subtree: subtree_over(shape, &bytes), bytes },
         };
-        let mut pages = Vec::from_iter(pages.into_iter().map(hash));
-        put_in_one_slab(&mut pages);
+        let mut pages = Vec::from_iter(positions.map(|_| hash(slab.split_to(page_bytes))));
+        if is_sparse {
+            put_in_one_slab(&mut pages);
+        }
         Some(pages)
     });
     // Above the pages, all columns are hashed alike.
     let tree = Words::new(slabs.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten().collect());
     let root = outline.tables.get(column).map_or(outline.added.quota.root, |table| table.root);
     (tree.root() == root).then(|| tree.into_pages())
+}
+
+/// None unless each ends where the next begins, and the last in the chain of the `extent`.
+fn checked_segments(extent: &Extent, read: impl Fn(u64) -> Option<Ids> + Sync) -> Option<VecDeque<Arc<Ids>>> {
+    let hashed = parallel::map(extent.segments(), |number| {
+        read(number).and_then(|segment| Some((segment.chain_after(extent.memos_in(number))?, Arc::new(segment))))
+    });
+    let (ends, segments): (Vec<_>, VecDeque<_>) = hashed.into_iter().collect::<Option<_>>()?;
+    let successors = segments.iter().skip(1).map(|segment| segment.chain_before).chain([extent.chain]);
+    ends.into_iter().zip(successors).all(|(end, expected)| end == expected).then_some(segments)
 }
 
 impl Ledger {
@@ -143,17 +166,21 @@ impl Ledger {
                 ledger.state.into_pages().map(|its| its.into_iter().map(Mutex::new).collect()),
             ),
         };
-        let pages = parallel::map(0..COLUMNS, |column| pages_of(column, &outline, &source, deltas));
-        restorer.take_checked_pages(pages.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten());
+        let ids = |number| match deltas.iter().rev().find_map(|delta| delta.ids.get(&number)) {
+            Some(segment) => decode(segment),
+            None => decode(&source.ids(number)?),
+        };
+        let (ids, pages) = parallel::join(
+            true,
+            || checked_segments(&outline.ids, ids),
+            || parallel::map(0..COLUMNS, |column| pages_of(column, &outline, &source, deltas)),
+        );
+        restorer.take_checked(pages.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten(), ids?);
         for part in outline.parts().skip(restorer.next_piece() as usize) {
             let pushed = match part {
-                Part::Ids(number) => match deltas.iter().rev().find_map(|delta| delta.ids.get(&number)) {
-                    Some(segment) => restorer.push(segment),
-                    None => restorer.push(&source.ids(number)?),
-                },
                 Part::OpenNamePage => restorer.push(&last.open_name_page),
                 Part::Roster(number) => restorer.push(last.roster.get(number)?),
-                Part::Outline | Part::Page(..) | Part::NameCounts(_) => return None,
+                Part::Outline | Part::Page(..) | Part::NameCounts(_) | Part::Ids(_) => return None,
             };
             pushed.ok()?;
         }

@@ -3,6 +3,8 @@
 //! Neighbours that are forgotten together cost one write. Only the last one's cell joins the list of free cells, and it
 //! names the others as its *spares*. Each of those keeps its bytes, which tell truly how its record ended, until it is used again.
 
+mod deriving;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -13,13 +15,15 @@ use super::Departures;
 use super::queue::{Queue, cells_of};
 use super::room::Occupancy;
 use crate::column::Undo;
-use crate::index::{Index, WARMED_MAX};
+use crate::index::Index;
 use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
 /// So many records are pulled into the cache at once. With more, the processor forgets where their pages lie before it uses them.
 const TOGETHER: usize = 24;
+/// The lines between one load and the next that needs its result.
+const STEP: usize = 4;
 /// Where a free cell has a bit for each spare in its group. An id of zeros comes before.
 const SPARES: Range<usize> = 32..40;
 
@@ -88,15 +92,8 @@ pub struct Holds {
 
 impl Holds {
     pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
-        let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
-        for first in (0..fill.cells).step_by(WARMED_MAX) {
-            let cells = first..fill.cells.min(first + WARMED_MAX as u32);
-            derived.index.warm(cells.clone().map(|cell| id_in(slots.column.get(cell))));
-            cells.for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
-        }
-        let mut holds = Self { slots, derived, departures: Departures::default() };
-        holds.for_spares_of(0..fill.cells, Derived::remove);
-        holds
+        let slots = Slots::new(fill, pages);
+        Self { derived: deriving::derive(&slots), slots, departures: Departures::default() }
     }
 
     fn for_spares_of(&mut self, cells: impl Iterator<Item = u32>, apply: fn(&mut Derived, u32, &HoldRecord)) {
@@ -124,19 +121,27 @@ impl Holds {
         None
     }
 
-    /// For each line in its turn, with the `ids` from its own to the last of its window. Now and then it pulls into the
-    /// cache what the next few need.
+    /// For each line in its turn, with the `ids` from its own to the last of its window. It starts to pull into the cache
+    /// the place in the index for a later line, the record for a nearer one, and the labels for a still nearer one.
     #[inline]
     pub fn warm(&self, ids: &[Option<Digest>]) {
-        if ids.len().is_multiple_of(TOGETHER) {
-            self.warm_first(ids);
+        let id = |ahead: usize| Some(&ids.get(ahead)?.as_ref()?.0);
+        let cell = |ahead: usize| self.derived.index.candidates(id(ahead)?).next();
+        self.derived.index.warm(id(3 * STEP).into_iter());
+        self.warm_cells(cell(2 * STEP).into_iter());
+        if let Some(LabelTail::Cell(labels)) =
+            cell(STEP).map(|cell| LabelTail::read(self.slots.column.get(cell)))
+            && labels < self.slots.fill.cells
+        {
+            prefetch(self.slots.column.get(labels));
         }
     }
 
+    /// For the start of a window.
     pub fn warm_first(&self, ids: &[Option<Digest>]) {
-        let ids = ids.iter().take(TOGETHER).flatten().map(|id| &id.0);
-        self.derived.index.warm(ids.clone());
-        self.warm_cells(ids.filter_map(|id| self.derived.index.candidates(id).next()));
+        let ids = |steps: usize| ids.iter().take(steps * STEP).flatten().map(|id| &id.0);
+        self.derived.index.warm(ids(3));
+        self.warm_cells(ids(2).filter_map(|id| self.derived.index.candidates(id).next()));
     }
 
     fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
