@@ -101,11 +101,14 @@ class Validator:
                 time.sleep(STUTTER_STOPPED_SECONDS)
                 self.process.send_signal(signal.SIGCONT)
                 time.sleep(STUTTER_RUNNING_SECONDS)
+        elif fault == "drain":
+            self.process.terminate()
+            self.process.wait()
         else:
             self.stop()
         if fault == "wipe":
             shutil.rmtree(self.folder / "data")
-        if fault in ("restart", "wipe"):
+        if fault in ("restart", "drain", "wipe"):
             self.process = self.start(f"{self.run.case.env}+{self.run.case.later_env}")
             result["back_after_s"] = self.await_ready(self.run.measuring_until)
 
