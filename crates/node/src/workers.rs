@@ -85,19 +85,10 @@ impl Workers {
         let replies = Arc::new(Mutex::new(ReplyRoom::default()));
         let (network, backlog, room) = (genesis.id(), log_backlog_bytes.clone(), replies.clone());
         let chores = worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?;
-        // The chores end after the executor, whose last delta they write.
-        let keeps_chores = chores.clone();
         Ok(Self {
             checks: worker
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
-<<<<<<< HEAD
-            ledger: worker.spawn("executor", move |worker, jobs| {
-                let _keeps_chores = keeps_chores;
-                worker.execute(executor, (&counter, &counted), jobs)
-            })?,
-=======
-            ledger: Pipeline::start(&worker, executor, reader.clone(), memory.clone())?,
->>>>>>> main
+            ledger: Pipeline::start(&worker, executor, reader.clone(), memory.clone(), chores.clone())?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
             chores,
@@ -220,28 +211,6 @@ impl Worker {
         Ok(())
     }
 
-<<<<<<< HEAD
-    /// A seal follows its execution, and then waits for a write. So none leaves before its block's accounts are remembered.
-    fn execute(
-        &self,
-        mut executor: Executor,
-        (reader, memory): (&Reader, &Memory),
-        jobs: Receiver<Job<LedgerJob>>,
-    ) -> Result<(), NodeError> {
-        let mut allocations = self.monitor.allocations("executor");
-        for (asked, job) in jobs {
-            if let Some(execution) = executor.run(job) {
-                memory.note_accounts(reader.ledger().read().accounts_executed());
-                self.answer(Input::Executed(execution), Stage::Execute, asked);
-            }
-            allocations.publish();
-        }
-        executor.finish();
-        Ok(())
-    }
-
-=======
->>>>>>> main
     /// All the writes that wait share one sync.
     fn write(
         &self,

@@ -46,7 +46,9 @@ impl Keys {
         let (index, sponsors) = Index::of((0..fill.cells).step_by(PART_ENTRIES), |first, lot| {
             let numbers = first..fill.cells.min(first + PART_ENTRIES as u32);
             let cells = numbers.map(|number| (number, KeyCell::read(slots.column.get(number))));
-            let kept = cells.filter(|(_, cell)| is_kept(cell)).inspect(|(number, cell)| lot.add(&cell.key.0, *number));
+            let kept = cells
+                .filter(|(_, cell)| is_kept(cell))
+                .inspect(|(number, cell)| lot.add(&cell.key.0, *number));
             Vec::from_iter(kept.map(|(_, cell)| cell.sponsor))
         });
         let mut sponsored = Tally::default();

@@ -58,7 +58,16 @@ impl Executor {
         trigger: Trigger,
         deltas: DeltaTrigger,
     ) -> Self {
-        Self { ledger, archive, trigger, deltas, proof: None, preparer: Preparer::lasting(), is_stopped: false, skimmed_transfers: 0 }
+        Self {
+            ledger,
+            archive,
+            trigger,
+            deltas,
+            proof: None,
+            preparer: Preparer::lasting(),
+            is_stopped: false,
+            skimmed_transfers: 0,
+        }
     }
 
     /// From now on it executes nothing.

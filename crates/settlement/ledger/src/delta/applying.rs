@@ -12,9 +12,9 @@ use switchyard_types::*;
 use super::{COLUMNS, Cells, PerColumn, Piece, cells_in, shape_of};
 use crate::accounts::Words;
 use crate::memo::ID_MEMO_BYTES;
-use crate::register::{Extent, Segment};
 use crate::names::NamePage;
 use crate::pages::{Page, SLAB_PAGES, put_in_one_slab};
+use crate::register::{Extent, Segment};
 use crate::snapshot::{PagePiece, Part};
 use crate::state::Outline;
 use crate::tables::{page_cells, subtree_over};
@@ -147,7 +147,8 @@ fn pages_of(column: usize, outline: &Outline, source: &Source, deltas: &[Delta])
 /// None unless each ends where the next begins, and the last in the chain of the `extent`.
 fn checked_segments(extent: &Extent, read: impl Fn(u64) -> Option<Ids> + Sync) -> Option<VecDeque<Arc<Ids>>> {
     let hashed = parallel::map(extent.segments(), |number| {
-        read(number).and_then(|segment| Some((segment.chain_after(extent.memos_in(number))?, Arc::new(segment))))
+        read(number)
+            .and_then(|segment| Some((segment.chain_after(extent.memos_in(number))?, Arc::new(segment))))
     });
     let (ends, segments): (Vec<_>, VecDeque<_>) = hashed.into_iter().collect::<Option<_>>()?;
     let successors = segments.iter().skip(1).map(|segment| segment.chain_before).chain([extent.chain]);

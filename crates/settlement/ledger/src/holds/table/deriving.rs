@@ -38,7 +38,9 @@ fn survey(slots: &Cells, groups: Range<u32>, lot: &mut Lot) -> Findings {
     }
     for queue in &mut found.queues {
         queue.sort_unstable_by_key(|(group, _)| *group);
-        queue.dedup_by(|(group, bits), (earlier, joint)| (group == earlier).then(|| *joint |= *bits).is_some());
+        queue.dedup_by(|(group, bits), (earlier, joint)| {
+            (group == earlier).then(|| *joint |= *bits).is_some()
+        });
     }
     found
 }
