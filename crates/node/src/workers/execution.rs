@@ -11,7 +11,7 @@ use std::sync::mpsc::{Sender, sync_channel};
 use std::time::Instant;
 
 use switchyard_engine::{Input, LedgerJob};
-use switchyard_replica::{Decided, Executor, Memory, PreparedJob, Preparer, Reader};
+use switchyard_replica::{Decided, DownloadInput, Executor, Memory, PreparedJob, Preparer, Reader};
 
 use super::{Job, Worker};
 use crate::monitor::Stage;
@@ -47,11 +47,13 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
+    /// The `chores` are kept open until the executor has ended, since they write its last delta.
     pub(super) fn start(
         worker: &Worker,
         mut executor: Executor,
         reader: Reader,
         memory: Arc<Memory>,
+        chores: Sender<DownloadInput>,
     ) -> io::Result<Self> {
         let (unprepared, unhashed) = (Backlog::default(), Backlog::default());
         let ((to_hasher, decided), backlog) = (sync_channel(WAITING_MAX), unhashed.clone());
@@ -83,6 +85,8 @@ impl Pipeline {
                 }
                 allocations.publish();
             }
+            executor.finish();
+            drop(chores);
             Ok(())
         })?;
 
