@@ -106,7 +106,7 @@ pub struct OrderOptions {
 
 impl OrderOptions {
     /// For a command that gives several orders.
-    pub fn online(name: String, operator: OperatorOptions, net: NetOptions) -> Self {
+    pub fn named(name: String, operator: OperatorOptions, net: NetOptions) -> Self {
         let (sign_to, valid_hours, approved_in, storing) = Default::default();
         Self { name: Some(name), operator, sign_to, valid_hours, net, approved_in, storing }
     }

@@ -62,7 +62,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let (contact, remarks) = new_contact(&client, member, dir, address).await?;
     let give = async |step: &str, order: MemberOrder| {
         let name = format!("promote-{step}-{:.16}", key.public_key().to_string());
-        let options = OrderOptions::online(name, operator.clone(), net.clone());
+        let options = OrderOptions::named(name, operator.clone(), net.clone());
         let report = options.give_made(|_, _| order, |_| None, Risks::default()).await?;
         let status = report.field("status").as_str().unwrap_or_default().to_owned();
         let refusal = format!("the new {step} was refused as {status}. Run this again with another --dir");
