@@ -84,13 +84,14 @@ impl Workers {
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
         let replies = Arc::new(Mutex::new(ReplyRoom::default()));
         let (network, backlog, room) = (genesis.id(), log_backlog_bytes.clone(), replies.clone());
+        let chores = worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?;
         Ok(Self {
             checks: worker
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
-            ledger: Pipeline::start(&worker, executor, reader.clone(), memory.clone())?,
+            ledger: Pipeline::start(&worker, executor, reader.clone(), memory.clone(), chores.clone())?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
-            chores: worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?,
+            chores,
             replies,
             log_backlog_bytes,
             running,
@@ -268,7 +269,7 @@ impl Worker {
                     chores.download(clock.now(), input)?;
                 }
                 Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                Err(RecvTimeoutError::Disconnected) => return Ok(chores.finish()?),
             }
             if clock.now() >= next {
                 next = chores.run(clock.now())?;

@@ -13,7 +13,7 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
-use crate::index::{Index, WARMED_MAX};
+use crate::index::{Index, PART_ENTRIES, WARMED_MAX};
 
 const CHAIN: HashDomain = HashDomain::new("switchyard 1 memo chain");
 
@@ -151,10 +151,12 @@ pub struct Register<const MEMO: usize> {
 impl<const MEMO: usize> Register<MEMO> {
     pub fn new(extent: Extent, segments: VecDeque<Arc<Segment<MEMO>>>) -> Self {
         let start = extent.segments().start * SEGMENT_MEMOS;
-        let (queue, index) = (Queue { start, segments, open: None }, Index::default());
-        let mut register = Self { queue, extent, index, indexed_from: extent.first };
-        register.change_index(extent.first..extent.end, Index::insert);
-        register
+        let queue = Queue { start, segments, open: None };
+        let (index, _) = Index::of((extent.first..extent.end).step_by(PART_ENTRIES), |first, lot| {
+            let positions = first..extent.end.min(first + PART_ENTRIES as u64);
+            positions.for_each(|position| lot.add(queue.key(position), position as u32));
+        });
+        Self { queue, extent, index, indexed_from: extent.first }
     }
 
     pub fn extent(&self) -> Extent {

@@ -7,17 +7,17 @@ use crate::accounts::{Accounts, Words};
 use crate::column::{Capture, Changes, Column, Undo};
 use crate::holds::{Departures, HOLD_CELL_BYTES, Holds};
 use crate::keys::{KEY_CELL_BYTES, Keys};
-use crate::pages::{PAGE_LEAVES, Page};
+use crate::pages::{PAGE_LEAVES, Page, Subtree};
 use crate::slots::{Fill, Slots};
 use crate::state::State;
 
 /// What one block overwrote.
 #[derive(Default)]
 pub struct BlockUndo {
-    balances: Undo<8>,
-    holders: Undo<8>,
-    reserves: Undo<{ Table::Reserves.cell_bytes() }>,
-    keys: Undo<KEY_CELL_BYTES>,
+    pub balances: Undo<8>,
+    pub holders: Undo<8>,
+    pub reserves: Undo<{ Table::Reserves.cell_bytes() }>,
+    pub keys: Undo<KEY_CELL_BYTES>,
     pub holds: Undo<HOLD_CELL_BYTES>,
     pub departures: Departures,
     pub name_counts: Undo<8>,
@@ -119,6 +119,15 @@ pub fn check_page(
     match table.leaf_bytes() {
         WIDE => Column::<KEY_CELL_BYTES, WIDE>::check_page(root, position, bytes, path),
         _ => Words::check_page(root, position, bytes, path),
+    }
+}
+
+/// Hashes a whole page of that table.
+pub fn subtree_over(table: Table, page: &[u8]) -> Subtree {
+    const WIDE: usize = Table::Keys.leaf_bytes();
+    match table.leaf_bytes() {
+        WIDE => Subtree::over::<WIDE>(page),
+        _ => Subtree::over::<{ Table::Balances.leaf_bytes() }>(page),
     }
 }
 
