@@ -130,8 +130,9 @@ fn small_and_large_proposals_and_their_commits_pass_the_stages_in_order() {
     let mut ledger = AnyLedger::new(&genesis, genesis.account(AccountId(0)).into_iter(), &[]);
     let mut expected = Vec::new();
     for number in 0..60 {
-        let transfer = Transfer { from: AccountId(0), to: AccountId(0), amount: 1, reference: String::new() };
-        let action = Action::Transfers(vec![transfer; if number % 5 < 2 { 1500 } else { 1 }]);
+        let transfer =
+            Transfer { from: AccountId(0), to: AccountId(0), amount: 1, reference: "a reference".into() };
+        let action = Action::Transfers(vec![transfer; if number % 5 < 2 { 2000 } else { 1 }]);
         let content = Content {
             id: SubmissionId::new(genesis.time, &[number; 10]),
             terms: epoch.config.terms(),

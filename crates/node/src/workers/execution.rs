@@ -1,7 +1,7 @@
 //! The three threads that execute: the `preparer` decodes, the `executor` decides, and the `hasher` makes the headers.
 //!
-//! Jobs pass them in order. A small job is not worth waking three threads, so the executor does all of it, unless it would
-//! then overtake another. See journal/decisions/three-stages-of-execution.md.
+//! Jobs pass them in order. A small proposal that finds all three idle is not worth waking them all, so the executor does
+//! the whole of it. See journal/decisions/three-stages-of-execution.md.
 
 use std::io;
 use std::sync::Arc;
@@ -16,25 +16,25 @@ use switchyard_replica::{Decided, DownloadInput, Executor, Memory, PreparedJob, 
 use super::{Job, Worker};
 use crate::monitor::Stage;
 
-/// Each takes about as long as a few wakings of a thread.
-const SMALL_BYTES_MAX: usize = 16 << 10;
-const SMALL_TRANSFERS_MAX: usize = 64;
+/// That is about a millisecond of work.
+const SMALL_BYTES_MAX: usize = 48 << 10;
 /// So many proposals may wait between two stages. They are several times as large there as their batches.
 const WAITING_MAX: usize = 2;
 
-/// How many jobs a stage has been given, and has not passed on.
+/// How many jobs have begun a part of the way, and not ended it.
 #[derive(Clone, Default)]
 struct Backlog(Arc<AtomicUsize>);
 
 impl Backlog {
-    /// Counts one more, unless the stage has none and the job `is_small`.
-    fn takes(&self, is_small: bool) -> bool {
-        let takes = !is_small || self.0.load(Acquire) > 0;
-        self.0.fetch_add(takes.into(), AcqRel);
-        takes
+    fn is_empty(&self) -> bool {
+        self.0.load(Acquire) == 0
     }
 
-    fn passed_on(&self) {
+    fn begin(&self) {
+        self.0.fetch_add(1, AcqRel);
+    }
+
+    fn end(&self) {
         self.0.fetch_sub(1, AcqRel);
     }
 }
@@ -42,7 +42,8 @@ impl Backlog {
 pub struct Pipeline {
     preparer: Sender<Job<LedgerJob>>,
     unprepared: Backlog,
-    /// Each job says whether it has taken a place.
+    unanswered: Backlog,
+    /// Each job says whether it is a proposal from the preparer. The hasher gets just those.
     executor: Sender<(Job<PreparedJob>, bool)>,
 }
 
@@ -55,32 +56,31 @@ impl Pipeline {
         memory: Arc<Memory>,
         chores: Sender<DownloadInput>,
     ) -> io::Result<Self> {
-        let (unprepared, unhashed) = (Backlog::default(), Backlog::default());
-        let ((to_hasher, decided), backlog) = (sync_channel(WAITING_MAX), unhashed.clone());
+        let (unprepared, unanswered) = (Backlog::default(), Backlog::default());
+        let ((to_hasher, decided), backlog) = (sync_channel(WAITING_MAX), unanswered.clone());
         worker.start_thread("hasher", move |worker| {
             let mut allocations = worker.monitor.allocations("hasher");
             for job in decided {
-                finish(worker, job);
-                backlog.passed_on();
+                finish(worker, job, &backlog);
                 allocations.publish();
             }
             Ok(())
         })?;
 
         // The engine's thread must never wait, so the executor's queue has no limit. The preparer takes a place in it.
-        let (take_place, places) = sync_channel(WAITING_MAX);
+        let ((take_place, places), backlog) = (sync_channel(WAITING_MAX), unanswered.clone());
         let to_executor = worker.spawn("executor", move |worker, jobs| {
             let mut allocations = worker.monitor.allocations("executor");
-            for ((asked, job), has_place) in jobs {
-                if has_place {
+            for ((asked, job), is_prepared) in jobs {
+                if is_prepared {
                     places.recv().ok();
                 }
                 if let Some(decided) = executor.decide(job) {
                     // A seal follows its execution, and then waits for a write. So none leaves before these are remembered.
                     memory.note_accounts(reader.ledger().read().accounts_executed());
-                    match unhashed.takes(decided.transfers() <= SMALL_TRANSFERS_MAX) {
+                    match is_prepared {
                         true => _ = to_hasher.send((asked, decided)),
-                        false => finish(worker, (asked, decided)),
+                        false => finish(worker, (asked, decided), &backlog),
                     }
                 }
                 allocations.publish();
@@ -95,28 +95,32 @@ impl Pipeline {
             let (mut preparer, mut allocations) =
                 (Preparer::lasting(), worker.monitor.allocations("preparer"));
             for (asked, job) in jobs {
-                let has_place = matches!(job, LedgerJob::Execute { .. }) && take_place.send(()).is_ok();
-                next.send(((asked, PreparedJob::new(job, &mut preparer)), has_place)).ok();
-                backlog.passed_on();
+                let is_proposal = matches!(job, LedgerJob::Execute { .. }) && take_place.send(()).is_ok();
+                next.send(((asked, PreparedJob::new(job, &mut preparer)), is_proposal)).ok();
+                backlog.end();
                 allocations.publish();
             }
             Ok(())
         })?;
-        Ok(Self { preparer, unprepared, executor: to_executor })
+        Ok(Self { preparer, unprepared, unanswered, executor: to_executor })
     }
 
     pub fn run(&self, job: LedgerJob) {
-        let is_small = match &job {
-            LedgerJob::Execute { proposal, .. } => proposal.batch_bytes() <= SMALL_BYTES_MAX,
-            LedgerJob::Commit(_) => true,
-        };
-        match self.unprepared.takes(is_small) {
-            true => _ = self.preparer.send((Instant::now(), job)),
-            false => _ = self.executor.send(((Instant::now(), job.into()), false)),
+        let mut is_direct = self.unprepared.is_empty();
+        if let LedgerJob::Execute { proposal, .. } = &job {
+            is_direct &= self.unanswered.is_empty() && proposal.batch_bytes() <= SMALL_BYTES_MAX;
+            self.unanswered.begin();
+        }
+        if is_direct {
+            self.executor.send(((Instant::now(), job.into()), false)).ok();
+        } else {
+            self.unprepared.begin();
+            self.preparer.send((Instant::now(), job)).ok();
         }
     }
 }
 
-fn finish(worker: &Worker, (asked, decided): Job<Decided>) {
+fn finish(worker: &Worker, (asked, decided): Job<Decided>, unanswered: &Backlog) {
     worker.answer(Input::Executed(Arc::new(decided.finish())), Stage::Execute, asked);
+    unanswered.end();
 }

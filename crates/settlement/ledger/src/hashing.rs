@@ -105,10 +105,6 @@ pub struct Decided {
 }
 
 impl Decided {
-    pub fn transfers(&self) -> usize {
-        self.execution.outcomes.len() + self.execution.releases.len()
-    }
-
     pub fn finish(mut self) -> Execution {
         for (header, (hasher, block)) in self.execution.headers.iter_mut().zip(&self.blocks) {
             header.clone_from(&hasher.finish(block).header);

@@ -41,7 +41,11 @@ impl Lookahead {
         }
     }
 
-    fn warm_lines(&mut self, Window { parties, records, .. }: &Window, State { accounts, holds, .. }: &State) {
+    fn warm_lines(
+        &mut self,
+        Window { parties, records, .. }: &Window,
+        State { accounts, holds, .. }: &State,
+    ) {
         let [near, far, farthest] = [1, 2, 3].map(|groups| self.lines + groups * GROUP);
         up_to(parties, &mut self.accounts, far).iter().flatten().for_each(|its| accounts.warm_cells(*its));
         holds.warm_places(up_to(records, &mut self.hold_places, farthest));

@@ -131,9 +131,11 @@ impl Holds {
 
     /// The same for their labels, later still.
     pub fn warm_labels(&self, ids: &[Option<Digest>]) {
-        self.warm_cells(self.likely_cells(ids).filter_map(|cell| match LabelTail::read(self.slots.column.get(cell)) {
-            LabelTail::Cell(labels) if labels < self.slots.fill.cells => Some(labels),
-            _ => None,
+        self.warm_cells(self.likely_cells(ids).filter_map(|cell| {
+            match LabelTail::read(self.slots.column.get(cell)) {
+                LabelTail::Cell(labels) if labels < self.slots.fill.cells => Some(labels),
+                _ => None,
+            }
         }));
     }
 

@@ -56,7 +56,9 @@ impl State {
     pub fn check_later_tries(&self, content: &Content, now: Timestamp) -> Result<(), Fate> {
         let (born, TryBounds { of_all, buckets }) = (content.id.time(), &self.try_bounds);
         let may_be_outdated = |(_, record): &_| born < buckets[bucket_of(record)];
-        let Some((actor, record)) = (born < *of_all).then(|| try_in(content)).flatten().filter(may_be_outdated) else {
+        let Some((actor, record)) =
+            (born < *of_all).then(|| try_in(content)).flatten().filter(may_be_outdated)
+        else {
             return Ok(());
         };
         let own = split(content.id.time());
