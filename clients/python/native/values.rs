@@ -47,7 +47,7 @@ pub fn outcomes<'py>(py: Python<'py>, outcomes: &[Outcome]) -> PyResult<Bound<'p
 }
 
 pub fn account(py: Python, account: Account) -> PyResult<Object> {
-    let Account { member, key, balance, frozen, currency, held, fence } = account;
+    let Account { member, key, balance, frozen, currency, held, fence, .. } = account;
     class!(py, Account).call1((member.0, key.0, balance, frozen, currency.0, held, fence))
 }
 

@@ -10,7 +10,7 @@ from nacl.signing import SigningKey
 from vectors import vectors
 
 import switchyard
-from switchyard.verifier import Epochs, Genesis, NewerFormat, ProofError, check_receipt
+from switchyard.verifier import Epochs, Genesis, NewerFormat, ProofError, check_account, check_receipt
 from switchyard.verifier.chain import Era, Finality, Handoff
 from switchyard.verifier.crypto import Purpose, digest, signed_bytes
 from switchyard.verifier.encoding import decode, listed, uint
@@ -106,6 +106,15 @@ def test_a_handoff_keeps_its_generation_and_only_even_extensions_may_be_ignored(
         extend(bytes(32), 100)
     with pytest.raises(ProofError, match="not that of its keys"):
         extend(genesis.network_id, 2)
+
+
+def test_the_proof_of_an_institutions_account_gives_its_member_and_its_institution() -> None:
+    case = json.loads((Path(__file__).parent / "institution.json").read_text())
+    genesis, finality = Genesis(case["genesis"]), decode(bytes.fromhex(case["finality"]), Finality.read)
+    Epochs(genesis).check_finality(finality)
+    account = check_account(finality.headers[0], 5, bytes.fromhex(case["proof"]))
+    assert account is not None
+    assert (account.member, account.institution, account.frozen) == (1, 70, False)
 
 
 def test_an_unknown_outcome_asks_for_an_upgrade_and_is_not_called_false() -> None:

@@ -5,7 +5,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use switchyard_client::{Cause, Proofs};
-use switchyard_types::{Account, AccountId, CurrencyId, FormatVersion, Generation, Height};
+use switchyard_types::{Account, AccountId, CurrencyId, FormatVersion, Generation, Height, InstitutionId};
 use tokio::time::timeout;
 
 use crate::caller::Caller;
@@ -38,6 +38,7 @@ struct Known {
 #[derive(Clone, Copy)]
 pub struct OwnAccount {
     pub currency: CurrencyId,
+    pub institution: Option<InstitutionId>,
     key: Option<KeyNumber>,
     /// It was read at a block that the index did not have yet.
     was_ahead: bool,
@@ -74,11 +75,15 @@ impl Accounts {
 
     /// Whoever has named a block beyond the `latest` may have been wrong about any account.
     fn forget_if_above(&self, latest: Height) {
-        let known = &mut *self.0.write();
-        if known.read_at > latest {
-            (known.accounts, known.read_at) = Default::default();
-            known.times_forgotten += 1;
+        if self.0.read().read_at > latest {
+            self.forget_all();
         }
+    }
+
+    pub fn forget_all(&self) {
+        let known = &mut *self.0.write();
+        (known.accounts, known.read_at) = Default::default();
+        known.times_forgotten += 1;
     }
 
     /// The account may have been given another key.
@@ -108,10 +113,11 @@ impl Adapter {
 
     /// The read has begun in `generation`.
     fn remember(&self, id: AccountId, generation: Generation, read: (Height, Account)) -> Option<OwnAccount> {
-        let (height, Account { member, currency, key, .. }) = read;
+        let (height, Account { member, currency, key, institution, .. }) = read;
         let was_ahead = !self.progress.borrow().has(generation, height);
         let own = (member == self.options.member).then(|| OwnAccount {
             currency,
+            institution,
             key: self.keys.find(&key),
             was_ahead,
         });

@@ -34,5 +34,5 @@ mod time;
 pub use books::gaps::accept_gaps;
 pub use books::stretch::Archive;
 pub use control::{PromotionError, promote};
-pub use iso::export_directory;
+pub use iso::{check_posted_address, enrolment_orders, export_directory};
 pub use service::{Options, Service, StartError};

@@ -51,6 +51,7 @@ kinds! {
     Conflict = 409 "conflict" "AM05",
     GivenUp = 409 "given_up" "NARR",
     Frozen = 409 "frozen" "AC06",
+    SignedOff = 409 "signed_off" "AB08",
     ExceedsOriginal = 409 "exceeds_original" "AM09",
     TooOld = 410 "too_old" "NARR",
     TooLarge = 413 "too_large" "FF01",

@@ -182,6 +182,7 @@ impl Service {
         tokio::select! {
             ended = tokio::spawn(adapter.clone().follow(follower)) => match ended.expect("the follower has panicked") {},
             never = adapter.keep_tenure() => match never {},
+            never = adapter.keep_following_records() => match never {},
             never = adapter.clone().keep_inbox_whole() => match never {},
             never = adapter.clone().take_commands() => match never {},
             never = adapter.keep_watching_floors() => match never {},

@@ -294,5 +294,7 @@ fn stated(state: &AccountState) -> Result<Account, Setback> {
     let member = ValidatorId(state.member.try_into().map_err(Setback::lie)?);
     let currency = CurrencyId(state.currency.try_into().map_err(Setback::lie)?);
     let &AccountState { balance, frozen, held, fence, .. } = state;
-    Ok(Account { member, key: decode(&state.key)?, balance, frozen, currency, held, fence })
+    let institution =
+        Some(InstitutionId(state.institution.try_into().map_err(Setback::lie)?)).filter(|its| its.0 != 0);
+    Ok(Account { member, key: decode(&state.key)?, balance, frozen, currency, held, fence, institution })
 }

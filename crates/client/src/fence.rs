@@ -85,7 +85,8 @@ impl Client {
     /// Raises the fence of the key that owns `account`, and returns the new one with the order's receipt. No later block
     /// includes a payment of that key which is made behind another fence. Two callers never get the same one.
     ///
-    /// An accepted loss ends every fence, since it may have undone a later raise.
+    /// An open institution has one fence for all its keys, which only a settlement account raises. An accepted loss ends every
+    /// fence, since it may have undone a later raise.
     pub async fn raise_fence(
         &self,
         keys: &dyn Keys,
@@ -110,8 +111,10 @@ impl Client {
         keys: &dyn Keys,
         account: AccountId,
     ) -> Result<(Fence, Confirmation), Error> {
+        let standing = async || self.fenced_accounts(&[account]).await.map(|read| read.accounts[0]);
         loop {
-            let fence = self.account(account, None).await?.1.fence;
+            let Account { fence, institution, .. } = standing().await?;
+            let base = institution.map_or(base, |_| INSTITUTION_FENCES.start);
             let past @ (since, rank) = self.last_loss_and_rank();
             let floor = (fence + least_fence_step(fence)).max(base + self.id_time().0);
             let number = number_after(floor, rank, rand::random());
@@ -124,9 +127,7 @@ impl Client {
                     return Ok((Fence { since, number }, receipt));
                 }
                 Ok(receipt) => return Err(Error::Rejected { outcome: receipt.outcomes()[0] }),
-                Err(error)
-                    if error.is_refusal(Cause::Expired)
-                        && self.account(account, None).await?.1.fence > fence => {}
+                Err(error) if error.is_refusal(Cause::Expired) && standing().await?.fence > fence => {}
                 Err(error) => return Err(error),
             }
         }

@@ -1,4 +1,4 @@
-//! The overseer and its restrictions, as the chain proves them.
+//! The overseer, its restrictions and the institutions, as the chain proves them.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use crate::latest::Challenge;
 use crate::link::Link;
 use crate::setback::Setback;
 use crate::witness::Backing;
-use crate::{Client, Confirmation, Error, Keys};
+use crate::{Accounts, Client, Confirmation, Error, Keys, Proofs};
 
 impl Client {
     /// The latest registry.
@@ -22,14 +22,54 @@ impl Client {
         self.latest_or_agreed(ask).await
     }
 
+    /// The newest header that this client has seen proved, if it still has that. It asks nobody.
+    pub fn header_seen(&self) -> Option<Header> {
+        self.shared.chain.header(self.height_seen())
+    }
+
+    /// The latest state of these accounts, each with the fence that is in force for it. So an account has an `institution` only
+    /// if that is open, and then has its fence. The height is that of a block which has all these fences.
+    pub async fn fenced_accounts(&self, ids: &[AccountId]) -> Result<Accounts, Error> {
+        let mut read = self.accounts(ids, None, Proofs::Checked).await?;
+        if read.accounts.iter().any(|account| account.institution.is_some()) {
+            let (header, registry) = self.latest_registry().await?;
+            for account in &mut read.accounts {
+                account.fence = registry.fence_of(account);
+                account.institution.take_if(|its| registry.open_record(Some(*its)).is_none());
+            }
+            read.height = header.height;
+        }
+        Ok(read)
+    }
+
+    /// Tells other banks' adapters whether to send instant payments to the institution of this settlement `account`. None if
+    /// its record says so already.
+    pub async fn set_signed_off(
+        &self,
+        keys: &dyn Keys,
+        account: AccountId,
+        is_off: bool,
+    ) -> Result<Option<Confirmation>, Error> {
+        // For any other account, the order's bytes could raise its key's fence.
+        if self.fenced_accounts(&[account]).await?.accounts[0].institution.is_none() {
+            return Err(Error::Rejected { outcome: Outcome::NotHeld });
+        }
+        let order = if is_off { AccountOrder::SIGN_OFF } else { AccountOrder::SIGN_ON };
+        let receipt = self
+            .pay_unnamed(keys, self.terms(), &Action::Account { account, order }, &[], |_| Ok(()))
+            .await?;
+        match receipt.outcomes()[0] {
+            Outcome::Settled => Ok(Some(receipt)),
+            Outcome::Lapsed => Ok(None),
+            outcome => Err(Error::Rejected { outcome }),
+        }
+    }
+
     /// What the overseer has stopped for this account, whether by its number or by its holder.
     pub async fn restriction_on(&self, id: AccountId) -> Result<Restriction, Error> {
         let registry = self.registry().await?;
-        if registry.oversight().restrictions.is_empty() {
-            return Ok(Restriction::NONE);
-        }
         let ((_, account), roster) = tokio::try_join!(self.account(id, None), self.roster())?;
-        Ok(registry.restriction_on(id, account.member, &roster))
+        Ok(registry.restriction_on(id, (account.member, account.institution), &roster))
     }
 
     /// Replaces the restriction of `target`, as the overseer. [`Restriction::NONE`] lifts it.
@@ -66,13 +106,17 @@ impl Client {
             Operation::Redeem => vec![(from, -1)],
             _ => vec![(from, -1), (to, 1)],
         };
-        let registry = self.registry().await.ok().filter(|its| !its.oversight().restrictions.is_empty())?;
+        let registry = self.registry().await.ok().filter(|its| its.mark() != RegistryMark::default())?;
         let ids = Vec::from_iter(parties.iter().map(|(id, _)| *id));
         let (read, roster) = tokio::try_join!(self.latest_accounts(&ids), self.roster()).ok()?;
         parties.into_iter().zip(read.accounts).find_map(|((id, net), account)| {
-            let restriction = Some(registry.restriction_on(id, account.member, &roster));
+            let restriction =
+                Some(registry.restriction_on(id, (account.member, account.institution), &roster));
             let restriction = restriction.filter(|its| its.stops(net))?;
-            Some(format!("the overseer has stopped the {restriction} of account {id}"))
+            Some(match registry.open_record(account.institution).map(|its| roster.keeper(its.sponsor)) {
+                Some(None) => format!("the sponsor of account {id} has retired without a successor"),
+                _ => format!("the overseer has stopped the {restriction} of account {id}"),
+            })
         })
     }
 }

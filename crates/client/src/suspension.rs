@@ -35,8 +35,12 @@ impl Client {
             return Ok(Vec::new());
         }
         let (roster, read) = (self.roster().await?, self.accounts(accounts, None, Proofs::Checked).await?);
-        let waiting = accounts.iter().zip(read.accounts).filter(|(_, its)| suspended.contains(its.member));
-        Ok(waiting.filter_map(|(id, its)| Some((*id, roster.keeper(its.member)?))).collect())
+        let registry = if latest.has_institutions() { self.registry().await? } else { Default::default() };
+        let member_of =
+            |its: Account| registry.open_record(its.institution).map_or(its.member, |its| its.sponsor);
+        let waiting = accounts.iter().zip(read.accounts.into_iter().map(member_of));
+        let waiting = waiting.filter(|(_, member)| suspended.contains(*member));
+        Ok(waiting.filter_map(|(id, member)| Some((*id, roster.keeper(member)?))).collect())
     }
 
     /// Says in words whom a `line` with the outcome `paused` waits for.

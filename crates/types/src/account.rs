@@ -22,9 +22,12 @@ pub struct Account {
     /// What its open holds and deals have reserved, beside the balance.
     #[serde(default, skip_serializing_if = "is_default")]
     pub held: u64,
-    /// That of its key.
+    /// That of its key. An open institution's [takes its place](Registry::fence_of).
     #[serde(default, skip_serializing_if = "is_default")]
     pub fence: u64,
+    /// No account of a genesis has one, and none ever leaves its institution.
+    #[serde(skip)]
+    pub institution: Option<InstitutionId>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -43,7 +46,16 @@ impl Account {
 
     /// An account in currency 0.
     pub const fn new(member: ValidatorId, key: PublicKey, balance: u64) -> Self {
-        Self { member, key, balance, frozen: false, currency: CurrencyId(0), held: 0, fence: 0 }
+        Self {
+            member,
+            key,
+            balance,
+            frozen: false,
+            currency: CurrencyId(0),
+            held: 0,
+            fence: 0,
+            institution: None,
+        }
     }
 
     /// Its form in a genesis, which has no holds or fences.

@@ -123,7 +123,8 @@ impl Action {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AccountOrder {
-    /// Sets the fence of the account's key to a higher `number`, for all of the key's accounts.
+    /// Sets the fence of the account's key to a higher `number`, for all of the key's accounts. An open
+    /// institution has one fence in place of its keys'.
     RaiseFence { number: u64 },
     /// The issuer's account lets its currency move again after an accepted loss.
     ResumeCurrency,
@@ -222,7 +223,15 @@ impl MemberOrder {
     /// The accounts that `member`'s order has opened, given its `outcome`, and the state in which each starts.
     pub fn opened(&self, member: ValidatorId, outcome: Outcome) -> Option<(Range<AccountId>, Account)> {
         let Outcome::Opened(first) = outcome else { return None };
+        let mut institution = None;
         let (member, key, currency, count) = match self {
+            Self::Registry(order) => match **order {
+                RegistryOrder::OpenAccounts { institution: its, member, key, currency, count } => {
+                    institution = Some(its);
+                    (member, key, currency, count)
+                }
+                _ => return None,
+            },
             Self::OpenAccount { key } => (member, *key, CurrencyId(0), 1),
             Self::OpenAccounts { key, currency, count } => (member, *key, *currency, *count),
             Self::SetCurrency(approved) => {
@@ -232,7 +241,7 @@ impl MemberOrder {
         };
         Some((
             first..AccountId(first.0.saturating_add(count)),
-            Account { currency, ..Account::new(member, key, 0) },
+            Account { currency, institution, ..Account::new(member, key, 0) },
         ))
     }
 

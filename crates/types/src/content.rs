@@ -199,6 +199,7 @@ impl Content {
                 approved.motion.application()?.flaw()
             }
             Action::Member { order: MemberOrder::PostContact(contact), .. } => contact.flaw(),
+            Action::Member { order: MemberOrder::Registry(order), .. } => order.flaw(),
             _ => None,
         }
     }

@@ -66,6 +66,8 @@ impl Entry {
         let (action, outcome) = (&self.submission.content.action, *self.outcomes.first()?);
         let (operation, from, to, reference) = match *action {
             Action::Account { account, order } if outcome.is_success() => match order {
+                AccountOrder::SIGN_OFF => ("sign_off", account, account, String::new()),
+                AccountOrder::SIGN_ON => ("sign_on", account, account, String::new()),
                 AccountOrder::RaiseFence { number } => ("raise_fence", account, account, number.to_string()),
                 AccountOrder::ResumeCurrency => ("resume_currency", account, account, String::new()),
             },

@@ -380,7 +380,7 @@ impl EpochChain {
         // The certificate comes first, so that no liar can tell a checker that it is out of date.
         signers.check_certificate(header, certificate)?;
         let next = header.next_epoch.as_ref();
-        if !header.extensions.are_understood(&[])
+        if !header.extensions.are_understood(&[crate::registry::HAS_INSTITUTIONS])
             || next.is_some_and(|next| !next.extensions.are_understood(&[RETIRED]))
         {
             return Err(ProofError::NewerFormat { height });

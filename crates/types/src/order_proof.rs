@@ -89,6 +89,7 @@ impl OrderProof {
         let MemberOrder::Registry(order) = self.order()?.1 else { return None };
         match order.motion()?.change {
             RegistryChange::Overseer { member } => Some(StandingOrder::Oversee { overseer: member }),
+            RegistryChange::Sponsor { .. } => None,
         }
     }
 

@@ -12,8 +12,9 @@ use crate::*;
 #[serde(rename_all = "snake_case")]
 pub enum Target {
     Account(AccountId),
-    /// Those that the member has opened or cares for.
+    /// Those that the member has opened or cares for, apart from those of open institutions.
     Member(ValidatorId),
+    Institution(InstitutionId),
 }
 
 impl fmt::Display for Target {
@@ -21,6 +22,7 @@ impl fmt::Display for Target {
         match self {
             Self::Account(account) => write!(f, "account {account}"),
             Self::Member(member) => write!(f, "the accounts of member {member}"),
+            Self::Institution(institution) => write!(f, "the accounts of institution {institution}"),
         }
     }
 }
@@ -96,14 +98,27 @@ impl Oversight {
 }
 
 impl Registry {
-    /// All that is stopped for an `account` of this `member`.
-    pub fn restriction_on(&self, account: AccountId, member: ValidatorId, roster: &Roster) -> Restriction {
+    /// All that is stopped for an `account` of this `member` and this `institution`.
+    pub fn restriction_on(
+        &self,
+        account: AccountId,
+        (member, institution): (ValidatorId, Option<InstitutionId>),
+        roster: &Roster,
+    ) -> Restriction {
         let oversight = self.oversight();
-        let keeper = roster.keeper(member).filter(|keeper| *keeper != member);
-        let targets = [Target::Account(account), Target::Member(member)].into_iter();
-        targets
-            .chain(keeper.map(Target::Member))
-            .map(|its| oversight.of(its))
-            .fold(Restriction::NONE, Restriction::or)
+        let by_holder = match self.open_record(institution) {
+            // Nobody could freeze or re-key its accounts.
+            Some(record) if roster.keeper(record.sponsor).is_none() => Restriction::BOTH,
+            Some(_) => Restriction::NONE,
+            None => self.restriction_of_member(member, roster),
+        };
+        let by_institution = institution.map(|its| oversight.of(Target::Institution(its)));
+        by_holder.or(oversight.of(Target::Account(account))).or(by_institution.unwrap_or_default())
+    }
+
+    /// What is stopped for the own accounts of `member`, by its number or by its keeper's.
+    pub fn restriction_of_member(&self, member: ValidatorId, roster: &Roster) -> Restriction {
+        let of = |member| self.oversight().of(Target::Member(member));
+        of(member).or(roster.keeper(member).filter(|keeper| *keeper != member).map(of).unwrap_or_default())
     }
 }

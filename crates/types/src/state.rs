@@ -114,24 +114,37 @@ pub struct HolderCell {
     pub currency: CurrencyId,
     pub frozen: bool,
     pub has_reserve: bool,
+    pub institution: Option<InstitutionId>,
 }
+
+/// An institution's number takes the six high bits of the flags, and then those of the member's number.
+const MEMBER_BITS: u32 = limits::VALIDATORS_MAX.ilog2();
+const _: () = assert!(limits::INSTITUTIONS_MAX < 63 << 6, "no institution's account looks retired");
 
 impl HolderCell {
     #[inline]
     pub fn read(cell: &[u8; 8]) -> Self {
+        let (member, high) = match u16::from_le_bytes(field(cell, 4)) {
+            u16::MAX => (NO_MEMBER, 0),
+            both => (ValidatorId(both % (1 << MEMBER_BITS)), both >> MEMBER_BITS),
+        };
         Self {
             link: u32::from_le_bytes(field(cell, 0)),
-            member: ValidatorId(u16::from_le_bytes(field(cell, 4))),
+            member,
             currency: CurrencyId(cell[6]),
             frozen: cell[7] & 1 != 0,
             has_reserve: cell[7] & 2 != 0,
+            institution: Some(InstitutionId(high << 6 | u16::from(cell[7] >> 2))).filter(|its| its.0 != 0),
         }
     }
 
     #[inline]
     pub fn bytes(self) -> [u8; 8] {
-        let ([a, b, c, d], [e, f]) = (self.link.to_le_bytes(), self.member.0.to_le_bytes());
-        [a, b, c, d, e, f, self.currency.0, u8::from(self.frozen) | u8::from(self.has_reserve) << 1]
+        let number = self.institution.unwrap_or_default().0;
+        let ([a, b, c, d], [e, f]) =
+            (self.link.to_le_bytes(), (self.member.0 | number >> 6 << MEMBER_BITS).to_le_bytes());
+        let flags = u8::from(self.frozen) | u8::from(self.has_reserve) << 1 | (number as u8) << 2;
+        [a, b, c, d, e, f, self.currency.0, flags]
     }
 }
 
@@ -197,7 +210,8 @@ impl Account {
         let (mut balance, mut holder, mut key) = ([0; 8], [0; 8], [0; 48]);
         read(Table::Balances, id.0, &mut balance)?;
         read(Table::Holders, id.0, &mut holder)?;
-        let HolderCell { link, member, currency, frozen, has_reserve } = HolderCell::read(&holder);
+        let HolderCell { link, member, currency, frozen, has_reserve, institution } =
+            HolderCell::read(&holder);
         let mut reserve = ReserveCell { held: 0, key: link }.bytes();
         if has_reserve {
             read(Table::Reserves, link, &mut reserve)?;
@@ -205,6 +219,6 @@ impl Account {
         let reserve = ReserveCell::read(&reserve);
         read(Table::Keys, reserve.key, &mut key)?;
         let (KeyCell { key, fence, .. }, balance) = (KeyCell::read(&key), u64::from_le_bytes(balance));
-        Ok(Self { member, key, balance, frozen, currency, held: reserve.held, fence })
+        Ok(Self { member, key, balance, frozen, currency, held: reserve.held, fence, institution })
     }
 }

@@ -151,11 +151,26 @@ class Reader:
         match o.what:
             case 0:
                 o.purpose, o.number, o.change = 14, self.u64(), self.u8()
-                o.member = self.option(self.u16)
+                o.institution = self.u16() if o.change else None
+                o.member = self.u16() if o.change else self.option(self.u16)
                 o.motion, o.approvals = self.data[1 : self.at], self.approvals()
             case 1:
                 kind = self.u8()
                 o.target, o.stops = (kind, self.int(2 if kind else 4)), (self.u8(), self.u8())
+            case 2 | 3:  # The number is the member's in an enrolment.
+                o.institution, o.bics, o.ids = self.u16(), self.list(self.string), self.list(self.string)
+            case 4:
+                o.institution, runs = self.u16(), self.list(lambda: (self.u32(), self.u32()))
+                o.accounts = [a for first, count in runs for a in range(first, first + count)]
+            case 5:
+                o.institution, o.accounts = self.u16(), self.list(self.u32)
+                o.adapter, o.certificates = (
+                    self.option(self.string),
+                    self.option(lambda: self.list(self.hash)),
+                )
+            case 6:
+                o.institution, o.member, o.key = self.u16(), self.u16(), self.hash()
+                o.currency, o.count = self.u8(), self.u32()
         return o
 
     def submission(self) -> Parsed:

@@ -8,6 +8,7 @@ import formats as F
 from formats.basics import SECOND
 from formats.writer import GOOD
 from kinds import Parsed
+from model.institutions import FENCES
 from model.keys import Keys
 from model.names import Names, is_claim
 from model.registry import Registry
@@ -35,11 +36,10 @@ class Orders(Names, Keys, Registry):
         if s.not_after is not None:
             e("S10", self.time <= s.not_after, "included after its deadline")
         if s.fence is not None:
-            e(
-                "S10 guides/settling",
-                s.fence == (self.state.get(("fence", s.key)) or 0),
-                "included under another fence",
-            )
+            fenced = {*map(F.actor, s.lines)} or {s.scope}
+            fences = {self.fence_of(a) for a in fenced if type(a) is int} or {(None, s.fence)}
+            ids = "S10 guides/settling" + " S14" * any(institution for institution, _ in fences)
+            e(ids, [s.fence] == [fence for _, fence in fences], "included under another fence")
         if s.after:
             e("P3", s.after in self.ids, "included before what it comes after")
         self.ids[s.scope, s.id] = self.height, entry
@@ -85,7 +85,9 @@ class Orders(Names, Keys, Registry):
         s, outcome = entry.sub, entry.outcomes[0]
         self.mix[f"order {s.kind}.{s.order.kind if s.kind == 1 else ''} {outcome}"] += 1
         if s.kind == 5 and s.raises is not None:
-            return self.raise_fence(s.key, s.raises)
+            if self.open_record(s.scope):
+                return self.raise_one_fence(s.scope, s.raises)
+            return "lapsed" if self.records and s.raises in FENCES else self.raise_fence(s.key, s.raises)
         if s.kind == 5:
             return (
                 "not_issuer"
@@ -116,17 +118,11 @@ class Orders(Names, Keys, Registry):
         if o.kind == 9:
             return self.registry_order(entry, member)
         if o.kind in (0, 7):
-            return (
-                "weak_key"
-                if self.is_retired(o.key)
-                else "unknown_currency"
-                if ("currency", o.currency) not in self.state
-                else self.open_accounts(entry, member, o.count)
-            )
+            return self.open_checked(entry, member)
         if o.kind == 1 and (o.account, o.frozen) == (RESUME, False) and self.config.version >= 5:
             return self.resume(member)
         if o.kind in (1, 2):
-            if not (x := self.account(o.account)) or self.carer(x.member) != member:
+            if not (x := self.account(o.account)) or self.carer(self.answers_for(o.account)) != member:
                 return "not_held" if x else "unknown_account"
             if o.kind == 2:
                 return self.rekey(o.account, o.key)
@@ -169,11 +165,19 @@ class Orders(Names, Keys, Registry):
             self.awaits_overseer = False
         return "settled" if own or is_awaited else "lapsed"
 
-    def open_accounts(self, entry: Parsed, member: int, count: int) -> str:
+    def open_checked(self, entry: Parsed, member: int, institution: int | None = None) -> str:
+        o = entry.sub.order
+        if self.is_retired(o.key):
+            return "weak_key"
+        if ("currency", o.currency) not in self.state:
+            return "unknown_currency"
+        return self.open_accounts(entry, member, o.count, institution)
+
+    def open_accounts(self, entry: Parsed, member: int, count: int, institution: int | None = None) -> str:
         first, o = self.state["count"], entry.sub.order
         self.expect("O7", entry.opened == first, f"opens account {entry.opened}, not {first}")
         for a in range(first, first + count):
-            self.put(a, Account(member, o.currency, o.key, 0, 0, False))
+            self.put(a, Account(member, o.currency, o.key, 0, 0, False, institution))
             self.opened[a] = self.header.hash
         self.put("count", first + count)
         return "opened"

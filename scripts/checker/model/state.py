@@ -12,7 +12,7 @@ from formats.basics import SECOND
 from formats.genesis import Genesis
 from kinds import Json, Parsed
 
-Account = namedtuple("Account", "member currency key balance held frozen")
+Account = namedtuple("Account", "member currency key balance held frozen institution", defaults=[None])
 Hold = namedtuple("Hold", "frm to amount until state accepted placed ended is_kept labels version")
 DealState = namedtuple("DealState", "state joined until placed ended is_kept")
 Currency = namedtuple("Currency", "code issuer supply paused")
@@ -56,6 +56,7 @@ class State:
         self.awaited = set()  # The members at the last loss, until a quorum of them has resumed
         self.last_suspension = 0
         self.overseer, self.awaits_overseer, self.restrictions = None, False, {}
+        self.records = {}  # By the institution's number
         self.ordered = {}  # The newest key that each validator and operator has ordered
         # For an account and a key, the time of the block in which it gave that up or got it back, in this generation
         self.given_up, self.returned = {}, {}
@@ -108,10 +109,18 @@ class State:
     def frozen(self, a: int) -> bool:
         return (x := self.account(a)).frozen or x.member in self.state["frozen members"]
 
+    def open_record(self, a: int) -> Any:
+        x = self.records.get(self.account(a).institution)
+        return x if x and x.opened else None
+
+    def answers_for(self, a: int) -> int:
+        return x.sponsor if (x := self.open_record(a)) else self.account(a).member
+
     def is_suspended(self, a: int) -> bool:
-        x = self.account(a)
-        is_listed = bool(x) and x.member in self.suspended and self.carer(x.member) is not None
-        return is_listed or (bool(x) and self.awaits_overseer)
+        if not self.account(a):
+            return False
+        member = self.answers_for(a)
+        return self.awaits_overseer or (member in self.suspended and self.carer(member) is not None)
 
     def issuers_wait(self) -> bool:
         present = self.awaited & set(self.config.members)

@@ -157,6 +157,7 @@ impl Adapter {
         loop {
             let generation = self.client.generation();
             let latest = Box::pin(self.client.latest_header()).await?;
+            self.follow_records(&latest).await?;
             if self.reach(generation, latest.height).await? {
                 let answer = read(&self.index);
                 // The index goes back only after the client has left the generation.

@@ -31,6 +31,7 @@ impl Adapter {
             Malformed,
             "OrgnlMsgNmId must name a pacs.008, since no other message takes an answer"
         );
+        self.await_records().await?;
         let (booked, unit) = self.answered_hold(caller, mention).await?;
         if mention.ids.uetr.is_none() {
             self.require_no_namesake(caller, mention, &booked).await?;
@@ -42,7 +43,7 @@ impl Adapter {
     }
 
     async fn answered_hold(&self, caller: &Caller, mention: &Mention) -> Result<(Booked, Unit)> {
-        let (directory, identities) = (&self.iso.directory, mention.identities(&self.iso.directory));
+        let (directory, identities) = (&self.iso.directory(), mention.identities(&self.iso.directory()));
         require!(!identities.is_empty(), Incomplete, "without OrgnlUETR, give OrgnlTxRef/DbtrAgt");
         self.hear_of_recoveries().await?;
         let is_hold = |booked: &Booked| {
@@ -109,7 +110,7 @@ impl Adapter {
     /// An answer by `TxId` may mean a payment that has a UETR too, and that therefore has another tag. That may be between any
     /// other accounts of the same banks.
     async fn require_no_namesake(&self, caller: &Caller, mention: &Mention, booked: &Booked) -> Result<()> {
-        let (directory, transfer, mut others) = (&self.iso.directory, &booked.line.transfer, Vec::new());
+        let (directory, transfer, mut others) = (&self.iso.directory(), &booked.line.transfer, Vec::new());
         for payer in directory.accounts_beside(transfer.from) {
             others.extend(self.iso.inbox.holds_with(payer, &mention.ids.transaction)?);
         }

@@ -21,7 +21,7 @@ impl Adapter {
     /// Requires that the message asks for a payment now, and leaves no doubt between which banks.
     pub(super) fn require_payable(&self, instruction: &Instruction) -> Result<()> {
         let terms = self.require_met(&instruction.terms)?;
-        let account = |name: &str| self.iso.directory.account(name, &instruction.currency).ok();
+        let account = |name: &str| self.iso.directory().account(name, &instruction.currency).ok();
         for (bank, names) in [&instruction.payer, &instruction.payee].into_iter().zip(&terms.names) {
             // A name that is not listed may be that of a clearing house, or another of the same bank.
             for other in names.iter().filter(|other| *other != bank) {

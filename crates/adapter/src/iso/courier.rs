@@ -17,13 +17,14 @@ use hyper::{Request, Response, StatusCode, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
 use serde::Deserialize;
+use switchyard_types::Digest;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::peer_trust::connector;
+use super::peer_trust::{connector, pinning_connector};
 use crate::http::is_loopback;
 use crate::tag::Tag;
 
@@ -72,19 +73,39 @@ pub struct Courier {
     failed_calls: AtomicU64,
 }
 
+/// Says why other adapters could not use what a record is to give.
+pub fn check_posted_address(url: &str, fingerprints: &[Digest], is_test_network: bool) -> Result<(), String> {
+    Courier::posted(url, fingerprints, is_test_network).map(drop)
+}
+
 impl Courier {
     /// The adapter's certificate must be in the file `trusted`, or be signed by one that is.
     pub fn new(url: &str, trusted: Option<PathBuf>, log: fn(&str)) -> Result<Self, String> {
+        Self::with(url, trusted.map(connector).transpose().map_err(|error| error.to_string())?, log)
+    }
+
+    /// For an address on the chain. The adapter's certificate must have one of these `fingerprints`.
+    pub fn posted(url: &str, fingerprints: &[Digest], is_test_network: bool) -> Result<Self, String> {
+        // Any sponsor can post an address, and must not have every adapter call a port of its own machine in the clear.
+        if !url.starts_with("https://") && !is_test_network {
+            return Err("an adapter's address must start with https://".into());
+        }
+        let tls = (url.starts_with("https://") && !fingerprints.is_empty())
+            .then(|| pinning_connector(fingerprints));
+        Self::with(url, tls.transpose().map_err(|error| error.to_string())?, |line| tracing::warn!("{line}"))
+    }
+
+    fn with(url: &str, tls: Option<TlsConnector>, log: fn(&str)) -> Result<Self, String> {
         let base = url.trim_end_matches('/').to_string();
         let uri: Uri = format!("{base}{DELIVERY_PATH}").parse().unwrap_or_default();
-        let tls = match (uri.scheme_str(), trusted) {
-            (Some("http"), None) if uri.host().is_some_and(is_loopback) => None,
-            (Some("https"), Some(trusted)) => Some(connector(trusted).map_err(|error| error.to_string())?),
+        match (uri.scheme_str(), &tls) {
+            (Some("http"), None) if uri.host().is_some_and(is_loopback) => {}
+            (Some("https"), Some(_)) => {}
             _ => return Err(
                 "its adapter needs an https:// address and a certificate, or an http:// address on loopback"
                     .into(),
             ),
-        };
+        }
         Ok(Self {
             uri,
             base,

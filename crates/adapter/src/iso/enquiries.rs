@@ -36,7 +36,8 @@ impl Adapter {
             Incomplete,
             "name a pacs.008, a pacs.009 or a pacs.004 in the transaction's OrgnlMsgNmId"
         );
-        let identities = mention.identities(&self.iso.directory);
+        self.look_for_records().await?;
+        let identities = mention.identities(&self.iso.directory());
         require!(!identities.is_empty(), Incomplete, "without OrgnlUETR, give OrgnlTxRef/DbtrAgt");
         let (payers, may_be_sent) = self.possible_payers(caller, mention).await?;
         let find = || self.mentioned_payment(caller, mention, &identities, may_be_sent);
@@ -82,7 +83,7 @@ impl Adapter {
         identities: &[Identity],
         may_be_sent: bool,
     ) -> Result<Option<Payment>> {
-        let directory = &self.iso.directory;
+        let directory = &self.iso.directory();
         let is_sent = |booked: &Booked, identity| may_be_sent && mention.fits(&booked.line, identity);
         // Other banks' lines must not crowd out the one that is meant.
         let may_have_come = |booked: &Booked, identity| {
@@ -203,7 +204,7 @@ impl Adapter {
                     0 => (self.evidence_of_sent(booked).await?, &mut lines.sent),
                     _ => (self.evidence(booked).await?, &mut lines.came),
                 };
-                let party = evidence.parties(&self.iso.directory)[side];
+                let party = evidence.parties(&self.iso.directory())[side];
                 if self.acts_for(caller, party).await? {
                     own.push(evidence);
                 } else if counts && party.present.is_none() {
@@ -218,7 +219,7 @@ impl Adapter {
     /// payer: a bank in the middle of a chain gets and sends the same UETR, and must not take the one for the other.
     async fn possible_payers(&self, caller: &Caller, mention: &Mention) -> Result<(Vec<AccountId>, bool)> {
         let (directory, name) =
-            (&self.iso.directory, mention.sender.as_ref().or(mention.debtor_agent.as_ref()));
+            (&self.iso.directory(), mention.sender.as_ref().or(mention.debtor_agent.as_ref()));
         let named =
             name.filter(|_| mention.about != About::Return).and_then(|name| directory.bank(name).ok());
         let listed = directory.accounts();

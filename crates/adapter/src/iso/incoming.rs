@@ -81,7 +81,13 @@ impl Adapter {
         if instruction.envelope() != message {
             self.iso.for_peers.require_faithful(&instruction).await?;
         }
-        let filed = self.file(proved, &instruction, digest, &salt).await;
+        let directory = self.iso.directory();
+        let mut filed = self.file(proved, &instruction, digest, &salt).await;
+        if filed.as_ref().is_err_and(|its| its.kind.is_refusal())
+            && self.has_newer_directory(&directory).await?
+        {
+            filed = Box::pin(self.file(proved, &instruction, digest, &salt)).await;
+        }
         if let Some((problem, hold)) = filed.as_ref().err().zip(KnownHold::placed_by(booked))
             && problem.kind.is_refusal()
         {
@@ -106,7 +112,7 @@ impl Adapter {
         }
         let unit = self.unit_named(&Caller::of_all_accounts(), payee, &instruction.currency).await?;
         let (_, until) = booked.placed_hold().unwrap_or_default();
-        let directory = &self.iso.directory;
+        let directory = &self.iso.directory();
         let (identities, Transfer { from, to, .. }) =
             (instruction.identities(directory), &booked.line.transfer);
         let gave = |bank: &str, account| directory.gave(bank, account, booked.time);

@@ -27,6 +27,7 @@ mod outgoing;
 mod parties;
 mod peer_trust;
 mod recall;
+mod records;
 mod reminders;
 mod repeats;
 mod returns;
@@ -50,7 +51,8 @@ use borsh::BorshSerialize;
 use switchyard_client::{FileError, key_file};
 use switchyard_types::{AccountId, encode};
 
-pub use self::directory::export_directory;
+pub use self::courier::check_posted_address;
+pub use self::directory::{enrolment_orders, export_directory};
 use self::message::{Form, Instruction};
 pub use self::routes::routes;
 use crate::books::booked::Booked;
@@ -58,7 +60,7 @@ use crate::config::Config;
 use crate::paying::mark::{self, Mark};
 
 pub struct Iso {
-    directory: directory::Directory,
+    records: records::Records,
     inbox: inbox::Inbox,
     outbox: outbox::Outbox,
     for_callers: decoder::Decoder,
@@ -88,7 +90,7 @@ impl Iso {
         Ok(Self {
             inbox: inbox::Inbox::open(data, config.keeping(), &directory.accounts())?,
             outbox: outbox::Outbox::open(data, config.keeping())?,
-            directory,
+            records: records::Records::new(directory, config.salt_file.is_some() || is_test_network),
             for_callers: Default::default(),
             for_peers: Default::default(),
             for_refused: decoder::Decoder::with_threads(1),
@@ -99,17 +101,26 @@ impl Iso {
         })
     }
 
-    pub fn has_banks(&self) -> bool {
-        !self.directory.is_empty()
+    /// The banks of the file and of the chain's records, as far as the adapter has followed those.
+    fn directory(&self) -> std::sync::Arc<directory::Directory> {
+        self.records.directory.borrow().clone()
     }
 
-    pub fn bic_of(&self, account: AccountId) -> Option<&str> {
-        self.directory.holders(account).max_by_key(|bank| bank.has(account)).map(|bank| &*bank.bic)
+    pub fn has_banks(&self) -> bool {
+        !self.directory().is_empty()
+    }
+
+    pub fn bic_of(&self, account: AccountId) -> Option<[u8; 11]> {
+        self.directory()
+            .holders(account)
+            .max_by_key(|bank| bank.has(account))
+            .and_then(|bank| bank.bic.as_bytes().try_into().ok())
     }
 
     /// For each bank that has an adapter.
-    pub fn failed_calls(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.directory.banks().filter_map(|bank| Some((&*bank.bic, bank.courier.as_ref()?.failed_calls())))
+    pub fn failed_calls(&self) -> impl Iterator<Item = (String, u64)> + use<> {
+        let count = |bank: &directory::Bank| Some((bank.bic.clone(), bank.courier.as_ref()?.failed_calls()));
+        Vec::from_iter(self.directory().banks().filter_map(count)).into_iter()
     }
 
     /// That of a message which `from` pays. It has the account, since anybody can copy an id into a submission of their own.
@@ -130,7 +141,7 @@ impl Iso {
     /// Whether a line that the member has sent may be a bank's. A customer can give any tag and digest, but no program of ours
     /// marks those. A mark counts under any salt, since the adapter that has made it may have had another.
     fn may_be_banks(&self, booked: &Booked) -> bool {
-        self.directory.knows(booked.line.transfer.from) || mark::is_marked(&booked.id.0)
+        self.directory().knows(booked.line.transfer.from) || mark::is_marked(&booked.id.0)
     }
 
     /// Whether the line's mark fits the group header of `instruction`. None if it has no mark under the adapter's salt.

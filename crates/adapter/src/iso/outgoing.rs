@@ -72,7 +72,15 @@ impl Adapter {
         caller: &Caller,
         instruction: &Instruction,
     ) -> Result<Status> {
-        match self.pay_for(caller, instruction).await {
+        self.await_records().await?;
+        let directory = self.iso.directory();
+        let mut paid = self.pay_for(caller, instruction).await;
+        if paid.as_ref().is_err_and(|its| its.kind.is_refusal())
+            && self.has_newer_directory(&directory).await?
+        {
+            paid = Box::pin(self.pay_for(caller, instruction)).await;
+        }
+        match paid {
             Err(problem) if problem.kind.is_refusal() => self.refuse(caller, instruction, problem).await,
             paid => self.see_through(instruction, paid?).await,
         }
@@ -94,9 +102,9 @@ impl Adapter {
             None => {
                 is_known?;
                 require!(
-                    instruction.ids.uetr.is_some() || !self.iso.directory.is_empty(),
+                    instruction.ids.uetr.is_some() || !self.iso.directory().is_empty(),
                     Unknown,
-                    "the adapter has no directory.toml, so it cannot look a TxId up"
+                    "the adapter has no directory.toml and knows no institution, so it cannot look a TxId up"
                 );
                 for other in self.other_payments(instruction, &precedents).await? {
                     if !other.is_rejected() {
@@ -112,7 +120,7 @@ impl Adapter {
     async fn await_precedents(&self, instruction: &Instruction) -> Result<()> {
         self.tenure().await?;
         self.require_days_of(instruction).await?;
-        for identity in instruction.identities(&self.iso.directory) {
+        for identity in instruction.identities(&self.iso.directory()) {
             let _claim = self.claims.take(Subject::Key(identity.key)).await?;
             self.outlast_strays(identity.key).await?;
         }
@@ -121,7 +129,7 @@ impl Adapter {
 
     /// Pays unless the message has been paid.
     async fn pay_for(self: &Arc<Self>, caller: &Caller, instruction: &Instruction) -> Result<Paid> {
-        let (directory, Summary { payer, currency, .. }) = (&self.iso.directory, &instruction.summary);
+        let (directory, Summary { payer, currency, .. }) = (&self.iso.directory(), &instruction.summary);
         let is_due = instruction.date.is_none_or(|date| date.start <= now());
         require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
         self.require_payable(instruction)?;
@@ -159,8 +167,14 @@ impl Adapter {
         unit: Unit,
         is_judged: &(dyn Fn() -> Result<bool> + Sync),
     ) -> Result<Paid> {
-        let (directory, is_version_5) = (&self.iso.directory, self.has_left_0_8_behind().await?);
+        let (directory, is_version_5) = (&self.iso.directory(), self.has_left_0_8_behind().await?);
         let accounts = instruction.accounts(directory)?;
+        let [payer, payee] = [directory.bank(&instruction.payer)?, directory.bank(&instruction.payee)?];
+        if let Some(dispute) = payer.dispute.as_ref().or(payee.dispute.as_ref()) {
+            return Err(Kind::Unavailable.because(dispute));
+        }
+        let is_unheard = instruction.form == Form::Instant && payee.is_signed_off;
+        require!(!is_unheard, SignedOff, "{} is signed off, and takes no instant payments", payee.bic);
         let (identity, original) = match instruction.form {
             Form::Return(_) => {
                 self.original_of(instruction).await.map(|(identity, its)| (identity, Some(its)))?
@@ -247,8 +261,8 @@ impl Adapter {
         }
         let began = Instant::now();
         let deliver = async {
-            let courier = self.iso.directory.courier(&instruction.payee, first.line.transfer.to)?;
-            let is_taken = self.deliver(courier, first, receipt.as_deref(), instruction.envelope()).await;
+            let courier = self.iso.directory().courier(&instruction.payee, first.line.transfer.to)?;
+            let is_taken = self.deliver(&courier, first, receipt.as_deref(), instruction.envelope()).await;
             is_taken.inspect(|_| _ = self.monitor.end(Stage::Delivery, began))
         };
         match (payment.state(), first.placed_hold()) {

@@ -1,4 +1,5 @@
 //! Which certificates a courier takes from another bank's adapter: those in the directory's file, and those that they have signed.
+//! A record on the chain lists fingerprints instead.
 
 use std::error::Error;
 use std::path::PathBuf;
@@ -8,6 +9,7 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use switchyard_types::Digest;
 use tokio_rustls::TlsConnector;
 
 use crate::http::read_certificates;
@@ -23,10 +25,19 @@ pub fn connector(trusted: PathBuf) -> Result<TlsConnector, Box<dyn Error>> {
     listed.iter().try_for_each(|certificate| roots.add(certificate.clone()))?;
     let provider = switchyard_trust::PROVIDER.clone();
     let by_issuer = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
-    let mut tls = ClientConfig::builder_with_provider(provider)
+    connector_with(Arc::new(Verifier { listed, by_issuer }))
+}
+
+/// It takes a certificate with one of these `fingerprints` under any host name, until its sponsor withdraws it.
+pub fn pinning_connector(fingerprints: &[Digest]) -> Result<TlsConnector, Box<dyn Error>> {
+    connector_with(Arc::new(Pinned(fingerprints.into())))
+}
+
+fn connector_with(verifier: Arc<dyn ServerCertVerifier>) -> Result<TlsConnector, Box<dyn Error>> {
+    let mut tls = ClientConfig::builder_with_provider(switchyard_trust::PROVIDER.clone())
         .with_safe_default_protocol_versions()?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Verifier { listed, by_issuer }))
+        .with_custom_certificate_verifier(verifier)
         .with_no_client_auth();
     tls.alpn_protocols = vec![b"h2".into()];
     Ok(Arc::new(tls).into())
@@ -72,5 +83,46 @@ impl ServerCertVerifier for Verifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.by_issuer.supported_verify_schemes()
+    }
+}
+
+#[derive(Debug)]
+struct Pinned(Vec<Digest>);
+
+impl ServerCertVerifier for Pinned {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let is_listed = self.0.contains(&Digest(switchyard_trust::fingerprint(own)));
+        is_listed.then(ServerCertVerified::assertion).ok_or(CertificateError::UnknownIssuer.into())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &switchyard_trust::PROVIDER.signature_verification_algorithms;
+        rustls::crypto::verify_tls12_signature(message, certificate, signature, algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &switchyard_trust::PROVIDER.signature_verification_algorithms;
+        rustls::crypto::verify_tls13_signature(message, certificate, signature, algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        switchyard_trust::PROVIDER.signature_verification_algorithms.supported_schemes()
     }
 }

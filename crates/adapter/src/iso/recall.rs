@@ -83,7 +83,8 @@ impl Adapter {
 
     /// Of a line that the member has sent.
     pub(super) async fn payees_copy(&self, booked: &Booked) -> Result<Option<Summary>, Silence> {
-        let (couriers, mut lack) = (self.iso.directory.couriers(booked.line.transfer.to), Ok(None));
+        let directory = self.iso.directory();
+        let (couriers, mut lack) = (directory.couriers(booked.line.transfer.to), Ok(None));
         if !can_be_recalled(booked) {
             return lack;
         }
@@ -99,7 +100,8 @@ impl Adapter {
 
     fn has_sent(&self, booked: &Booked) -> Result<bool> {
         let Some(key) = Tag::key_of(&booked.line.detail) else { return Ok(false) };
-        Ok(self.index.with_key(key)?.contains(booked) && self.iso.directory.knows(booked.line.transfer.from))
+        Ok(self.index.with_key(key)?.contains(booked)
+            && self.iso.directory().knows(booked.line.transfer.from))
     }
 
     /// A letter goes back to its payer. The copy of a sent message goes to its payee, for which only release 0.8.0 asks.
@@ -109,7 +111,7 @@ impl Adapter {
         Recall { ticket, booked }: Recall,
     ) -> Result<()> {
         self.iso.turns.wait(sender, Tag(ticket)).await?;
-        let (directory, has_come) = (&self.iso.directory, self.iso.inbox.has(&booked)?);
+        let (directory, has_come) = (&self.iso.directory(), self.iso.inbox.has(&booked)?);
         let Some(text) = self.text_of(&booked)?.filter(|_| can_be_recalled(&booked)) else { return Ok(()) };
         let copy = self.iso.for_peers.instruction(text.clone()).await?;
         let courier = match has_come {

@@ -4,6 +4,7 @@
 //! that has come, so the note is lost or restored together with the letters. For each missing one, the payee sends its key
 //! to the payer. A reminder needs no credential, since the payer delivers only to the address in its directory.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,24 +38,43 @@ const REMINDERS_AT_ONCE: u32 = 16;
 
 impl Adapter {
     pub async fn keep_inbox_whole(self: Arc<Self>) -> Infallible {
-        let (directory, mut tasks) = (&self.iso.directory, JoinSet::new());
-        if directory.is_empty() {
-            return std::future::pending().await;
-        }
-        for from in directory.accounts() {
-            for courier in directory.couriers(from) {
-                for is_uncertain in [false, true] {
-                    tasks.spawn(self.clone().keep_reminding(Queue { from, is_uncertain }, courier.clone()));
-                }
-            }
-        }
+        let (mut directories, mut tasks) = (self.iso.records.directory.subscribe(), JoinSet::new());
+        directories
+            .wait_for(|directory| !directory.is_empty())
+            .await
+            .map(drop)
+            .expect("the adapter holds the sender");
+        let comparer = self.clone();
         tasks.spawn(async move {
             loop {
-                self.compare_during_tenure().await.ok();
+                comparer.compare_during_tenure().await.ok();
                 sleep(PAUSE).await;
             }
         });
-        tasks.join_next().await.expect("there are tasks").expect("a task has panicked")
+        // By the paying account and the courier's place in memory, which its tasks keep.
+        let mut reminding = HashMap::new();
+        loop {
+            let (directory, mut former) =
+                (directories.borrow_and_update().clone(), std::mem::take(&mut reminding));
+            for from in directory.accounts() {
+                for courier in directory.couriers(from) {
+                    let spawn = |is_uncertain| {
+                        tasks
+                            .spawn(self.clone().keep_reminding(Queue { from, is_uncertain }, courier.clone()))
+                    };
+                    let route = (from, Arc::as_ptr(courier).addr());
+                    reminding
+                        .insert(route, former.remove(&route).unwrap_or_else(|| [false, true].map(spawn)));
+                }
+            }
+            former.into_values().flatten().for_each(|task| task.abort());
+            loop {
+                tokio::select! {
+                    _ = directories.changed() => break,
+                    Some(Err(ended)) = tasks.join_next() => assert!(ended.is_cancelled(), "a task has panicked"),
+                }
+            }
+        }
     }
 
     async fn compare_during_tenure(&self) -> Result<()> {
@@ -92,7 +112,7 @@ impl Adapter {
 
     /// A customer can give a line a digest too. A mark shows a bank that a newer directory lists.
     pub(super) fn expects_letter(&self, booked: &Booked) -> bool {
-        let (directory, transfer) = (&self.iso.directory, &booked.line.transfer);
+        let (directory, transfer) = (&self.iso.directory(), &booked.line.transfer);
         needs_letter(booked)
             && (mark::is_marked(&booked.id.0)
                 || directory.knows(transfer.from) && directory.knows(transfer.to))
@@ -151,16 +171,16 @@ impl Adapter {
                 && self.iso.outbox.message(digest)?.is_some()
             {
                 self.iso.turns.wait(sender, key).await?;
-                let is_true = self.iso.directory.knows(booked.line.transfer.from);
+                let is_true = self.iso.directory().knows(booked.line.transfer.from);
                 let Some(message) = self.iso.outbox.message(digest)?.filter(|_| is_true) else { continue };
                 let Ok(named) = self.iso.for_peers.instruction(message.clone()).await else { continue };
                 if self.iso.is_unpaid_try(&named, &booked)? {
                     continue;
                 }
-                let Ok(courier) = self.iso.directory.courier(&named.payee, booked.line.transfer.to) else {
+                let Ok(courier) = self.iso.directory().courier(&named.payee, booked.line.transfer.to) else {
                     continue;
                 };
-                is_delivered |= self.deliver(courier, &booked, None, message).await?;
+                is_delivered |= self.deliver(&courier, &booked, None, message).await?;
             }
         }
         require!(is_delivered, NotFound, "the adapter has no message under this key that its payee takes");

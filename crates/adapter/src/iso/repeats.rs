@@ -79,7 +79,7 @@ impl Adapter {
     pub(super) fn precedents(&self, index: &Index, instruction: &Instruction) -> Result<Precedents> {
         let is_same = |booked: &Booked| self.is_line_of(instruction, booked);
         let mut all = Precedents::default();
-        for identity in instruction.identities(&self.iso.directory) {
+        for identity in instruction.identities(&self.iso.directory()) {
             all.same.extend(index.sent_by_each(identity.key, is_same)?);
             all.others.extend(index.sent_by_each(identity.key, |it| it.has_message() && !is_same(it))?);
         }
@@ -109,13 +109,13 @@ impl Adapter {
     ) -> Result<Option<Payment>> {
         let old = if same.is_empty() { self.old_payment(instruction).await? } else { None };
         let same = if old.is_some() { old.as_slice() } else { same };
-        let present = self.iso.directory.account(&instruction.payer, &instruction.currency).ok();
+        let present = self.iso.directory().account(&instruction.payer, &instruction.currency).ok();
         let (is_banks, mut own) = (self.any_own(caller, present.as_slice()).await?.is_some(), Vec::new());
         for payment in same {
             let from = payment.first.line.transfer.from;
             let is_listed = caller.lists(from);
             if is_listed && present.is_none()
-                || (is_listed || is_banks) && self.iso.directory.may_have_used(&instruction.payer, from)
+                || (is_listed || is_banks) && self.iso.directory().may_have_used(&instruction.payer, from)
             {
                 own.push(payment);
             }
@@ -180,7 +180,7 @@ impl Adapter {
         precedents: &Precedents,
     ) -> Result<()> {
         const TAKEN: &str = "another payment has this key or UETR, so this one was not made";
-        let (directory, name, ids) = (&self.iso.directory, &instruction.payer, &instruction.ids);
+        let (directory, name, ids) = (&self.iso.directory(), &instruction.payer, &instruction.ids);
         let (bank, others) = (directory.bank(name)?, self.other_payments(instruction, precedents).await?);
         let is_surely_own = |payment: &Payment| {
             let (Booked { line, time, .. }, from) = (&payment.first, payment.payer());

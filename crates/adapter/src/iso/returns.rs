@@ -34,7 +34,7 @@ impl Adapter {
             let Evidence { booked, message } = self.evidence_of_sent(booked).await?;
             match message {
                 None => unknown.push(booked),
-                Some(its) if its.accounts(&self.iso.directory).is_ok_and(|now| !is_elsewhere(now)) => {}
+                Some(its) if its.accounts(&self.iso.directory()).is_ok_and(|now| !is_elsewhere(now)) => {}
                 Some(its) => match self.original_of(&its).await {
                     Ok((_, original)) => others.extend((!accounts.contains(&original)).then_some(booked)),
                     Err(_) => unknown.push(booked),
@@ -46,7 +46,7 @@ impl Adapter {
 
     /// The identity of a new return, which has the tag under which its original has come, and that original's two accounts.
     pub(super) async fn original_of(&self, instruction: &Summary) -> Result<(Identity, [AccountId; 2])> {
-        let (directory, Summary { ids, payer, payee, .. }) = (&self.iso.directory, instruction);
+        let (directory, Summary { ids, payer, payee, .. }) = (&self.iso.directory(), instruction);
         // The original's name for a branch may stand for another bank by now, which must not get the money.
         let gets_it = |from: Party| {
             from.present.is_none_or(|its| directory.bank(payee).is_ok_and(|bank| bank.has(its)))

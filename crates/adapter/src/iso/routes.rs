@@ -82,7 +82,13 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
     };
     drop(body);
     if let Message::Answers(all) = &mut message {
-        refuse_disputed(all, &adapter.iso.directory);
+        // Two answers that contradict each other may name one bank in two ways.
+        if all.len() > 1
+            && let Err(problem) = adapter.in_time(adapter.await_records()).await
+        {
+            return reject_whole(&origin, problem);
+        }
+        refuse_disputed(all, &adapter.iso.directory());
     }
     // Each has a task of its own, so that its message is delivered even if the caller hangs up.
     let (is_payment, are_answers) =
@@ -90,7 +96,7 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
     let tasks: Vec<_> = match message {
         Message::Payments(all) => {
             caller.charge(all.iter().map(Instruction::own_bytes).sum());
-            let twins = twins(&all, &adapter.iso.directory);
+            let twins = twins(&all, &adapter.iso.directory());
             all.into_iter()
                 .zip(twins)
                 .map(|(one, twin)| spawn(pay(adapter.clone(), caller.clone(), one, twin)))
@@ -223,11 +229,11 @@ async fn take_summary(State(adapter): Shared, request: Request) -> Result<Status
 }
 
 async fn tell_bics(State(adapter): Shared, request: Request) -> Result<Vec<u8>> {
-    Ok(encode(&adapter.iso.directory.tell_bics(from_peer(&RECALL, request).await?)))
+    Ok(encode(&adapter.iso.directory().tell_bics(from_peer(&RECALL, request).await?)))
 }
 
 async fn confirm_ownership(State(adapter): Shared, request: Request) -> Result<StatusCode> {
-    adapter.iso.directory.confirm(from_peer(&RECALL, request).await?).map(|()| StatusCode::NO_CONTENT)
+    adapter.iso.directory().confirm(from_peer(&RECALL, request).await?).map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Read an account's statement as a camt.053.

@@ -47,7 +47,7 @@ impl Adapter {
 
     /// Compares all that a line shows without its salt.
     async fn looks_like(&self, instruction: &Instruction, booked: &Booked) -> Result<bool> {
-        let (directory, transfer) = (&self.iso.directory, &booked.line.transfer);
+        let (directory, transfer) = (&self.iso.directory(), &booked.line.transfer);
         // A marked line may be from a newer directory.
         let may_be = |bank, account| {
             mark::is_marked(&booked.id.0)

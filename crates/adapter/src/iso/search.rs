@@ -90,7 +90,7 @@ impl Adapter {
         candidates: Vec<Evidence>,
     ) -> Result<Option<(Evidence, Unit)>> {
         require!(candidates.len() <= CANDIDATES_MAX, Conflict, "{SEVERAL}");
-        let (directory, mut chosen, mut objection) = (&self.iso.directory, None::<(Evidence, Unit)>, None);
+        let (directory, mut chosen, mut objection) = (&self.iso.directory(), None::<(Evidence, Unit)>, None);
         for evidence in candidates {
             let (line, transfer) = (&evidence.booked.line, &evidence.booked.line.transfer);
             let unit = self.unit_of(transfer).await?;

@@ -43,16 +43,16 @@ impl Outcomes {
 
 /// Only what the adapter knows without a read, since a payment must not cost one more.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Counterparty<'a> {
-    Bank(&'a str),
+enum Counterparty {
+    Bank([u8; 11]),
     Member(ValidatorId),
     Other,
 }
 
-impl Counterparty<'_> {
+impl Counterparty {
     fn label(self) -> Cow<'static, str> {
         match self {
-            Self::Bank(bic) => bic.to_string().into(),
+            Self::Bank(bic) => String::from_utf8_lossy(&bic).into_owned().into(),
             Self::Member(member) => format!("member {member}").into(),
             Self::Other => "other".into(),
         }
@@ -103,7 +103,7 @@ impl Adapter {
         }
     }
 
-    fn counterparty(&self, account: AccountId) -> Counterparty<'_> {
+    fn counterparty(&self, account: AccountId) -> Counterparty {
         let founder = || self.client.network().genesis.member_of(account).map(Counterparty::Member);
         self.iso.bic_of(account).map(Counterparty::Bank).or_else(founder).unwrap_or(Counterparty::Other)
     }

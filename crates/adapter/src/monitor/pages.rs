@@ -67,7 +67,7 @@ fn fill(page: &mut Registry, adapter: &Adapter) {
     page.register("claims", "Keys and messages that requests are working on", open);
     let failures = Family::<Labels<1>, Counter>::default();
     for (bic, count) in adapter.iso.failed_calls() {
-        failures.get_or_create(&[("counterparty", bic.to_string().into())]).inc_by(count);
+        failures.get_or_create(&[("counterparty", bic.into())]).inc_by(count);
     }
     page.register("delivery_failures", "Failed dials of, and calls to, a bank's adapter", failures);
     let monitor = &adapter.monitor;

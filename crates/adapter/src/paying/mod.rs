@@ -6,6 +6,7 @@ pub mod contest;
 pub mod holds;
 pub mod keys;
 pub mod mark;
+mod one_fence;
 pub mod payments;
 pub mod readiness;
 pub mod sender;

@@ -161,6 +161,7 @@ impl Adapter {
             let (key, since) = self.key_for(caller, from).await?;
             match since {
                 _ if !self.is_fenced(&tenure, key, from).await? => {}
+                _ if !self.has_fence_of(&tenure, key, from).await? => {}
                 Some(height) if !self.reach_key(tenure.generation, from, key, height).await? => {
                     if self.client.generation() != tenure.generation {
                         tenure.ended().await;

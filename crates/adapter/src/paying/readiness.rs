@@ -119,7 +119,7 @@ impl Adapter {
                 let (_, (generation, latest)) = timeout(ANSWER_WAIT, read).await.map_err(|_| silence())??;
                 newest.note(latest.height);
                 self.index.check_custody().and(self.sender.check_custody())?;
-                self.require_resumed(&latest)?;
+                self.require_resumed(tenure, &latest)?;
                 if is_asked { self.require_commits(generation, &latest, &mut newest).await } else { Ok(()) }
             };
             let verdict = check.await;
@@ -130,13 +130,15 @@ impl Adapter {
         }
     }
 
-    fn require_resumed(&self, latest: &Header) -> Result<()> {
+    fn require_resumed(&self, tenure: &Tenure, latest: &Header) -> Result<()> {
         if let Some(overseer) = latest.registry().awaited {
             return Err(Kind::Paused.because(format!(
                 "all accounts have been suspended since a loss, until the overseer, member {overseer}, runs `switchyard member resume`"
             )));
         }
-        match latest.suspended().contains(self.options.member) {
+        let registry = self.registry();
+        let record = registry.open_record(tenure.institutions.values().min().copied());
+        match latest.suspended().contains(record.map_or(self.options.member, |its| its.sponsor)) {
             true => Err(Kind::Paused.because(
                 "this member's accounts have been suspended since a loss, until it runs `switchyard member resume`",
             )),

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::contest::{Contest, Fences};
 use super::keys::KeyNumber;
+use super::one_fence::{Institutions, SharedRaises, raised_fence};
 use crate::books::index::Index;
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
@@ -44,6 +45,7 @@ pub enum Phase {
 pub struct Tenure {
     pub generation: Generation,
     fences: Fences,
+    pub institutions: Institutions,
     ending: watch::Sender<Option<Ending>>,
     /// A block that has all those fences.
     pub began: Height,
@@ -151,10 +153,16 @@ impl Adapter {
         };
         let key = self.keys.get(number);
         let account = *key.account.lock();
-        let read = Box::pin(self.client.latest_account(account, Proofs::Checked)).await;
+        let mut read =
+            Box::pin(self.client.latest_account(account, Proofs::Checked)).await.map(|(_, its)| its);
+        if read.as_ref().is_ok_and(|its| its.institution.is_some()) {
+            read = Box::pin(self.client.fenced_accounts(&[account])).await.map(|read| read.accounts[0]);
+        }
         let is_recovered = self.client.generation() != tenure.generation;
-        match read.map(|(_, account)| (account.key == key.public).then_some(account.fence)) {
+        match read.map(|account| (account.key == key.public).then(|| raised_fence(&account))) {
             Ok(Some(fence)) if fence > own => tenure.end(Ending::Superseded),
+            // Its institution's record has been opened.
+            Ok(Some(0)) => tenure.end(Ending::Interrupted),
             _ if is_recovered => tenure.end(Ending::Interrupted),
             Ok(None) => {
                 *key.account.lock() = self.accounts.other_with(number, account).unwrap_or(account);
@@ -266,16 +274,19 @@ impl Adapter {
         self.read_unit(CurrencyId(0)).await?;
         let generation = self.client.generation();
         let guards = self.iso.has_banks() && self.client.has_reached(FormatVersion::V5);
+        let (height, standing, institutions) = self.read_standing().await?;
+        let (institutions, shared) =
+            (&institutions, &SharedRaises::new(&institutions, &contest.raised, &standing));
         let raise = |number| async move {
             let key = self.keys.get(number);
             let account = *key.account.lock();
-            let raised = match guards {
-                true => self.client.guard_fence(&*key.signer, account).await,
-                false => self.client.raise_fence(&*key.signer, account).await,
+            let raised = match institutions.get(&number) {
+                Some(institution) => return shared.raise(self, *institution).await,
+                None if guards => self.client.guard_fence(&*key.signer, account).await,
+                None => self.client.raise_fence(&*key.signer, account).await,
             };
-            raised.map(|(fence, _)| fence.number)
+            Ok(raised?.0.number)
         };
-        let (height, standing) = self.read_fences().await?;
         if contest.has_had_tenure && !self.reach(generation, height).await? {
             return Ok(None);
         }
@@ -285,7 +296,9 @@ impl Adapter {
         let raised = raise_the_rest(&mut contest.raised, standing, raise).await;
         self.accounts.note_raise(self.client.epochs().current().version);
         raised?;
-        let (height, fences) = self.read_fences().await?;
+        let (height, fences, institutions) = self.read_standing().await?;
+        // The earlier adapter may have paid from an account that it has just been given.
+        self.look_for_records().await?;
         let has_begun = contest.wins(&fences)
             && self.reach(generation, height).await?
             && self.client.generation() == generation;
@@ -299,6 +312,7 @@ impl Adapter {
             let tenure = Tenure {
                 generation,
                 fences,
+                institutions,
                 ending,
                 began: height,
                 noticed: contest.noticed,
@@ -311,13 +325,21 @@ impl Adapter {
 
     /// The latest fences, all at one height. A key whose account has another by now is left out.
     pub(super) async fn read_fences(&self) -> Result<(Height, Fences)> {
+        self.read_standing().await.map(|(height, fences, _)| (height, fences))
+    }
+
+    /// The same, and whose those are that are institutions'.
+    async fn read_standing(&self) -> Result<(Height, Fences, Institutions)> {
         let ids = Vec::from_iter(self.keys.all.iter().map(|key| *key.account.lock()));
-        let (read, mut fences) =
-            (self.client.accounts(&ids, None, Proofs::Checked).await?, Fences::default());
+        let read = self.client.fenced_accounts(&ids).await?;
+        let (mut fences, mut institutions) = (Fences::default(), Institutions::default());
         for ((number, key), account) in (0..).zip(&self.keys.all).zip(read.accounts) {
-            fences.extend((account.key == key.public).then_some((number, account.fence)));
+            if account.key == key.public {
+                fences.insert(number, raised_fence(&account));
+                institutions.extend(account.institution.map(|its| (number, its)));
+            }
         }
-        Ok((read.height, fences))
+        Ok((read.height, fences, institutions))
     }
 }
 

@@ -1,9 +1,10 @@
 use switchyard_types::*;
 
+use super::institution::give_as_sponsor;
 use super::order::OrderOptions;
 use crate::failure::Failure;
 use crate::report::Report;
-use crate::user::{opened, values};
+use crate::user::{opened, registry, values};
 
 /// Open, freeze or re-key an account, as the member that holds it
 #[derive(clap::Args)]
@@ -25,6 +26,12 @@ enum Order {
         /// Its currency for life, by code or by number [default: the network's first]
         #[arg(long, value_name = "CODE")]
         currency: Option<String>,
+        /// Open it for this institution, as its sponsor. Give a BIC, or its number
+        #[arg(long, value_name = "BIC")]
+        institution: Option<String>,
+        /// To sign offline for an institution: its `member` in `institution list --json`
+        #[arg(long, value_name = "M", requires_all = ["institution", "sign_to"])]
+        accounts_of: Option<ValidatorId>,
         #[command(flatten)]
         options: OrderOptions,
     },
@@ -53,11 +60,23 @@ struct Target {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let frozen = matches!(args.order, Order::Freeze(_));
     match args.order {
-        Order::Open { public_key: key, count, currency, mut options } => {
+        Order::Open { public_key: key, count, currency, institution, accounts_of, mut options } => {
             let currency = match currency {
                 Some(wanted) => options.currency(&wanted).await?,
                 None => CurrencyId(0),
             };
+            if let Some(name) = institution {
+                let institution = registry::number_of(&options, &name).await?;
+                let member = match options.online()? {
+                    Some(client) => registry::find(&*client.registry().await?, &name)?.1.member,
+                    None => accounts_of
+                        .ok_or_else(|| Failure::input("usage", "to sign offline, give --accounts-of"))?,
+                };
+                let label = format!("{:.45}-i{institution}-{currency}-{count}", opened::default_label(&key));
+                options.name.get_or_insert(label);
+                let order = RegistryOrder::OpenAccounts { institution, member, key, currency, count };
+                return give_as_sponsor(institution, order, options).await;
+            }
             let (order, label) = match (currency, count) {
                 (CurrencyId(0), 1) => (MemberOrder::OpenAccount { key }, opened::default_label(&key)),
                 _ => (

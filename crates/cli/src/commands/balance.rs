@@ -41,7 +41,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     // An old balance can be read without a quorum, and a code that the genesis lacks cannot.
     let asker = args.height.map_or_else(|| client.clone(), |_| client.with_timeout(CODE_WAIT_MAX));
     let (read, mut codes) = tokio::try_join!(read, async { Ok(asker.currency_codes(CurrencyId(0)).await) })?;
-    let (id, height, Account { member, key, balance, frozen, currency, held, fence }) =
+    let (id, height, Account { member, key, balance, frozen, currency, held, fence, institution }) =
         (args.account, read.height, read.accounts[0]);
     if codes.as_ref().is_ok_and(|codes| codes.len() <= usize::from(currency.0)) {
         codes = asker.currency_codes(currency).await;
@@ -57,6 +57,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         None if currency.0 > 0 => text += &format!(", in currency {currency}"),
         None => {}
     }
+    text.extend(institution.map(|its| format!(", of institution {its}")));
     if frozen {
         text += ", frozen";
     }
@@ -66,7 +67,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let json = json!({
         "account": id, "balance": balance, "held": held,
         "currency": code, "currency_number": currency, "height": height,
-        "member": member, "key": key, "fence": fence, "frozen": frozen, "proved": read.proved,
+        "member": member, "institution": institution, "key": key, "fence": fence, "frozen": frozen, "proved": read.proved,
     });
     Ok(Report::new(text, values::with_texts(json, &["balance", "held"])))
 }

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::audit::{Audit, audit};
 use super::member::admit;
+use super::sample_banks;
 use super::testnet::{READY_PATIENCE, own_processes};
 use crate::failure::{Exit, Failure};
 use crate::protocols;
@@ -33,7 +34,7 @@ const HOLD_DURATION: Duration = Duration::from_secs(100);
 const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(20);
 
-/// Start a network on this machine, settle transfers and a hold, kill its leader, switch its protocol and admit a member
+/// Start a network on this machine, settle transfers and a hold, kill its leader, switch its protocol, admit a member and stop a bank
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -117,6 +118,7 @@ impl Demo {
         let (tally, (killed, switch_height)) = tokio::try_join!(load, self.disturb(start))?;
         let hold = self.settle_a_hold().await?;
         let admitted = self.admit_a_member(folder).await?;
+        self.stop_and_restore_a_bank().await?;
         let receipt_signatures = self.check_a_receipt_offline().await?;
         say("Auditing: executing the whole chain again, and comparing the validators.");
         Ok(Recap {
@@ -198,6 +200,31 @@ impl Demo {
         }
         say(format!("Account {to} has accepted the hold, and is paid."));
         Ok(hold.id)
+    }
+
+    async fn stop_and_restore_a_bank(&self) -> Result<(), Failure> {
+        let (overseer, [payer, payee]) =
+            (sample_banks::enrol(&self.client).await?, sample_banks::SAMPLE_BANKS);
+        say(format!(
+            "The members have made member {overseer} the overseer, which has enrolled the banks {payer} and {payee}."
+        ));
+        let (from, to, target) = (AccountId(0), AccountId(1), Target::Institution(InstitutionId(1)));
+        for (restriction, verb, expected) in [
+            (Restriction::BOTH, "stopped", Outcome::Frozen),
+            (Restriction::NONE, "restored", Outcome::Settled),
+        ] {
+            sample_banks::give(&self.client, overseer, RegistryOrder::Restrict { target, restriction })
+                .await?;
+            let payment =
+                Action::Transfers(vec![Transfer { from, to, amount: 100, reference: "demo".into() }]);
+            let submission = self.client.sign(&self.test.key(TestKey::Account(from)), None, payment);
+            let outcome = self.client.submit(&submission, None).await?.outcomes()[0];
+            say(format!("The overseer has {verb} {payer}, whose payment is {}.", outcome.name()));
+            if outcome != expected {
+                return Err(Failure::refused("wrong", format!("that payment should be {}", expected.name())));
+            }
+        }
+        Ok(())
     }
 
     async fn admit_a_member(&mut self, folder: &Path) -> Result<ValidatorId, Failure> {

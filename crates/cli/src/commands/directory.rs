@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 
@@ -24,10 +24,26 @@ enum Step {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// Print the commands that enrol the banks of an adapter's directory.toml as institutions, each with all its history
+    Orders {
+        /// The adapter's own folder
+        #[arg(long, value_name = "DIR")]
+        dir: PathBuf,
+    },
 }
 
-pub fn run(Args { step: Step::Export { dir, out } }: Args) -> Result<Report, Failure> {
-    Destination::reserve(&out)?.write(&switchyard_adapter::export_directory(&dir)?)?;
+pub fn run(args: Args) -> Result<Report, Failure> {
+    match args.step {
+        Step::Export { dir, out } => export(&dir, &out),
+        Step::Orders { dir } => {
+            let commands = switchyard_adapter::enrolment_orders(&dir)?;
+            Ok(Report::new(commands.join("\n"), json!({ "commands": commands })))
+        }
+    }
+}
+
+fn export(dir: &Path, out: &Path) -> Result<Report, Failure> {
+    Destination::reserve(out)?.write(&switchyard_adapter::export_directory(dir)?)?;
     let path = out.display().to_string();
     let text = format!(
         "wrote {path}\nIt has only what this adapter has seen. Check it, and add anything older before you use it.\n"

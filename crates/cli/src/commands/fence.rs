@@ -21,7 +21,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// Raise the fence of an account's key, and print it. Nothing that was signed with a lower --fence can settle after that
+    /// Raise the fence of an account's key or institution, and print it. Nothing that was signed with a lower --fence can settle after that
     Raise {
         #[arg(value_parser = values::account)]
         account: AccountId,

@@ -17,6 +17,7 @@ mod fence;
 mod genesis;
 mod hold;
 mod init;
+mod institution;
 mod issue;
 mod keygen;
 mod member;
@@ -31,6 +32,7 @@ mod promote;
 mod receipt;
 mod recover;
 mod redeem;
+mod sample_banks;
 mod statement;
 mod status;
 mod stop;
@@ -44,6 +46,7 @@ mod verify;
 
 use tokio::runtime::Builder;
 
+pub use self::order::OrderOptions;
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -79,6 +82,7 @@ pub enum Command {
     Operator(operator::Args),
     Member(member::Args),
     Overseer(overseer::Args),
+    Institution(institution::Args),
     Order(order::Args),
     Submit(submit::Args),
     Statement(statement::Args),
@@ -126,6 +130,7 @@ impl Command {
             Self::Operator(args) => block_on(operator::run(args)),
             Self::Member(args) => block_on(member::run(args)),
             Self::Overseer(args) => block_on(overseer::run(args)),
+            Self::Institution(args) => block_on(institution::run(args)),
             Self::Order(args) => block_on(order::run(args)),
             Self::Submit(args) => block_on_threads(submit::threads(), submit::run(args)),
             Self::Statement(args) => block_on(statement::run(args, json)),

@@ -9,7 +9,7 @@ use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
-use crate::user::registry::{describe_registry_motion, require_open};
+use crate::user::registry::{describe_registry_motion, find, number_of, require_open};
 use crate::user::sending::send;
 use crate::user::values;
 
@@ -41,7 +41,7 @@ enum Step {
         #[command(flatten)]
         options: OrderOptions,
     },
-    /// Write a motion to name or remove the overseer, for members to approve
+    /// Write a motion to name or remove the overseer, or to change an institution's sponsor, for members to approve
     Propose {
         /// The file to write
         file: PathBuf,
@@ -73,7 +73,10 @@ struct TargetOptions {
     /// This account
     #[arg(long, value_parser = values::account)]
     account: Option<AccountId>,
-    /// All the accounts of this member, and any that it opens or takes over
+    /// All the accounts of this institution, by a BIC or by its number
+    #[arg(long, value_name = "BIC")]
+    institution: Option<String>,
+    /// This member's own accounts, and any that it opens or takes over. Those of open institutions are not its own
     #[arg(long, value_name = "M")]
     accounts_of: Option<ValidatorId>,
 }
@@ -87,6 +90,12 @@ struct MotionOptions {
     /// Leave the network without an overseer. Its restrictions stay
     #[arg(long, group = "change")]
     remove: bool,
+    /// Give this institution another sponsor instead, by a BIC or by its number
+    #[arg(long, value_name = "BIC", group = "change", requires = "sponsor")]
+    institution: Option<String>,
+    /// Its new sponsor, which can then re-key its accounts
+    #[arg(long, value_name = "M", requires = "institution", conflicts_with_all = ["overseer", "remove"])]
+    sponsor: Option<ValidatorId>,
     #[command(flatten)]
     net: NetOptions,
 }
@@ -94,7 +103,12 @@ struct MotionOptions {
 impl MotionOptions {
     async fn motion(&self, client: &Client) -> Result<(Header, RegistryMotion), Failure> {
         let newest = client.latest_header().await?;
-        let change = RegistryChange::Overseer { member: self.overseer };
+        let change = match self.institution.as_ref().zip(self.sponsor) {
+            Some((name, member)) => {
+                RegistryChange::Sponsor { institution: find(&*client.registry().await?, name)?.0, member }
+            }
+            None => RegistryChange::Overseer { member: self.overseer },
+        };
         let motion = RegistryMotion { number: newest.motions, change };
         require_open(client, &motion).await.map(|()| (newest, motion))
     }
@@ -144,13 +158,17 @@ async fn restrict(
     restriction: Restriction,
     options: OrderOptions,
 ) -> Result<Report, Failure> {
-    let target = target.account.map(Target::Account).or(target.accounts_of.map(Target::Member));
+    let target = match &target.institution {
+        Some(name) => Some(Target::Institution(number_of(&options, name).await?)),
+        None => target.account.map(Target::Account).or(target.accounts_of.map(Target::Member)),
+    };
     let order = RegistryOrder::Restrict { target: target.expect("one is required"), restriction };
     give_as_overseer(order, options).await
 }
 
 /// On a test network, the overseer gives the order unless the options say who does.
 pub async fn give_as_overseer(order: RegistryOrder, options: OrderOptions) -> Result<Report, Failure> {
+    order.flaw().map_or(Ok(()), |flaw| Err(Failure::input("usage", flaw)))?;
     let overseer = match options.online()?.filter(|client| client.network().genesis.test.is_some()) {
         Some(client) => client.registry().await?.oversight().overseer.or(Some(ValidatorId(0))),
         None => None,

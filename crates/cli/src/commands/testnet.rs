@@ -48,6 +48,10 @@ pub struct Args {
     /// (A / validators) % count. Member 0 issues each, through its first account in it
     #[arg(long, value_name = "CODES", value_delimiter = ',', value_parser = values::currency)]
     currencies: Vec<(String, u8)>,
+    /// Make member 0 the overseer, and enrol two banks: AAAADEFF with account 0, and BBBBFRPP with account 1. Their
+    /// adapters are expected on ports 8080 and 8081
+    #[arg(long, conflicts_with = "hosts")]
+    institutions: bool,
     /// Of each account, in minor units
     #[arg(long, value_name = "AMOUNT", default_value_t = OPENING_BALANCE_DEFAULT)]
     opening_balance: u64,
@@ -110,7 +114,7 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     let outcome = tokio::select! {
         biased;
         () = signals.received() => Ok(Report::printed()),
-        Err(failure) = supervise(&mut processes, (&args.dir, &network), report("ready"), json) => Err(failure),
+        Err(failure) = supervise(&mut processes, (&args.dir, &network), report("ready"), (args.institutions, json)) => Err(failure),
     };
     processes.stop_all().await;
     outcome
@@ -150,11 +154,17 @@ async fn supervise(
     processes: &mut Processes,
     (folder, network): (&Path, &Network),
     ready: Report,
-    json: bool,
+    (enrols, json): (bool, bool),
 ) -> Result<std::convert::Infallible, Failure> {
     let client = Client::new(network.clone(), Options::default())?;
     processes.start_all()?;
     processes.wait_ready(&client, READY_PATIENCE).await?;
+    if enrols {
+        let overseer = super::sample_banks::enrol(&client).await?;
+        note!(
+            "member {overseer} is the overseer, and `switchyard institution list` shows the enrolled banks"
+        );
+    }
     drop(client);
     ready.write(json)?;
     loop {

@@ -165,10 +165,12 @@ impl Summary {
         );
         if let [Outcome::Opened(account)] = outcomes {
             json["account"] = json!(account);
-            let _ = match action {
-                Some(Action::Member {
-                    order: MemberOrder::OpenAccounts { count: count @ 2.., .. }, ..
-                }) => {
+            let opened = match action {
+                Some(Action::Member { member, order }) => order.opened(*member, outcomes[0]),
+                _ => None,
+            };
+            let _ = match opened.map(|(numbers, _)| numbers.end.0 - numbers.start.0) {
+                Some(count @ 2..) => {
                     (json["count"], json["last_account"]) = (json!(count), json!(account.0 + (count - 1)));
                     writeln!(text, "accounts {account} to {}", json["last_account"])
                 }
@@ -265,6 +267,17 @@ fn describe(action: &Action, lines: &[ShownLine], outcomes: &[Outcome]) -> Strin
     let lines: Vec<String> = match action {
         Action::Transfers(_) | Action::Lines(_) => {
             lines.iter().take(LINES_SHOWN_MAX).map(ShownLine::text).collect()
+        }
+        Action::Account { account, order: AccountOrder::SIGN_OFF } => {
+            vec![format!("account {account} signs its institution off")]
+        }
+        Action::Account { account, order: AccountOrder::SIGN_ON } => {
+            vec![format!("account {account} signs its institution on")]
+        }
+        Action::Account { account, order: AccountOrder::RaiseFence { number } }
+            if INSTITUTION_FENCES.contains(number) =>
+        {
+            vec![format!("account {account} raises its institution's fence to {number}")]
         }
         Action::Account { account, order: AccountOrder::RaiseFence { number } } => {
             vec![format!("account {account} raises its key's fence to {number}")]

@@ -594,3 +594,41 @@ fn doomed_in_version_4() -> Doomed {
     net.start_all();
     Doomed::of(net)
 }
+
+#[test]
+fn running_adapters_forget_a_record_that_a_loss_has_undone_and_hold_nothing_for_a_suspended_sponsor() {
+    use self::iso_banks::*;
+
+    let mut doomed = Doomed::of(Net::start(10_000));
+    doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
+    let line = |member| format!("adapter --member {member} --dir a{member} --listen 127.0.0.1:0 --timeout 100");
+    let [a, b, c] = [0, 1, 2].map(|member| Adapter::start(doomed.net.folder.command(&line(member))));
+    let enrol = |doomed: &Doomed, bic: &str, member: u32, adapter: &Adapter| {
+        doomed.run(&format!("institution enrol --bics {bic} --sponsor {member}")).done();
+        doomed.run(&format!("institution post {bic} --accounts {member} --adapter http://{}", adapter.address)).done();
+        await_status(adapter, 200);
+    };
+    doomed.run("overseer now --overseer 3").done();
+    enrol(&doomed, A, 0, &a);
+    enrol(&doomed, B, 1, &b);
+    expect(&send(&b, &pacs_009(B, A, &uetr(1))), SETTLED);
+    expect(&send(&a, &pacs_009(A, B, &uetr(2))), SETTLED);
+    await_status(&c, 200);
+    doomed.back_up(&doomed.pay(2)["height"]);
+    enrol(&doomed, C, 2, &c);
+    expect(&send(&a, &pacs_009(A, C, &uetr(3))), SETTLED);
+
+    crate::suspension::lose(&mut doomed);
+    [0, 2, 3].iter().for_each(|member| _ = doomed.run(&format!("member resume --member {member}")).done());
+    [&a, &b, &c].iter().for_each(|bank| bank.accept_gaps());
+    doomed.run("currency resume EUR").done();
+    expect(&send(&a, &pacs_009(A, C, &uetr(3))), &rejected("RC01"));
+    expect(&send(&a, &pacs_008(A, B, &uetr(4))), &rejected("AB08"));
+    doomed.run("member resume --member 1").done();
+    enrol(&doomed, C, 2, &c);
+    expect(&send(&a, &pacs_009(A, B, &uetr(2))), REPEATED);
+    expect(&send(&a, &pacs_009(A, C, &uetr(3))), SETTLED);
+    expect(&send(&c, &pacs_009(C, B, &uetr(5))), SETTLED);
+    await_letter(&b, &mut "0".into(), &uetr(5));
+    assert_eq!([1, 2].map(|its| doomed.run(&format!("balance {its}")).done()["balance"].take()), [10_503, 10_000]);
+}

@@ -77,3 +77,42 @@ fn the_members_name_an_overseer_that_no_validator_remembers() {
     doomed.recover_with(&ALL, "--overseer 3");
     assert_waits_for_the_overseer(&doomed);
 }
+
+#[test]
+fn a_loss_undoes_an_enrolment_and_a_fence_and_an_institution_waits_for_its_sponsor() {
+    let mut doomed = Doomed::start();
+    let enrol = |doomed: &Doomed, bic: &str, account: u32| {
+        doomed.run(&format!("institution enrol --bics {bic} --sponsor {}", account % 4)).done();
+        doomed
+            .run(&format!("institution post {bic} --accounts {account} --adapter http://127.0.0.1:1"))
+            .done()
+    };
+    doomed.run("overseer now --overseer 3").done();
+    enrol(&doomed, "AAAADEFF", 5);
+    let opened = doomed
+        .run(&format!("account open --institution AAAADEFF --count 2 --public-key {}", test_key(&doomed)))
+        .done();
+    doomed.back_up(&opened["height"]);
+    enrol(&doomed, "BBBBFRPP", 6);
+    let fence = doomed.run("fence raise 5").done()["fence"].take();
+    let fenced = format!("transfer --from 5 --to 4 --amount 1 --fence {}", fence.as_str().unwrap());
+    doomed.await_height(&doomed.run(&fenced).done()["height"]);
+    lose(&mut doomed);
+
+    assert_eq!(doomed.run("institution list").done()["institutions"].as_array().unwrap().len(), 1);
+    assert_eq!(doomed.run(&format!("balance {}", opened["last_account"])).done()["institution"], 1);
+    enrol(&doomed, "BBBBFRPP", 6);
+    [0, 2, 3].iter().for_each(|member| _ = doomed.run(&format!("member resume --member {member}")).done());
+    assert_eq!([status_of(&doomed, 6, 4), status_of(&doomed, 5, 4)], ["settled", "paused"]);
+    doomed.run("member resume --member 1").done();
+    assert_eq!(doomed.run(&fenced).json["error"], "expired");
+    doomed.run("overseer now --institution AAAADEFF --sponsor 2").done();
+    assert_eq!(doomed.run("account freeze 5 --member 1").json["status"], "not_held");
+    doomed.run("account freeze 5 --member 2").done();
+    doomed.run("statement --member 1 --out statement.csv").done();
+    doomed.run("audit").done();
+}
+
+fn test_key(doomed: &Doomed) -> String {
+    doomed.run("balance 9").done()["key"].as_str().unwrap().into()
+}

@@ -63,7 +63,9 @@ impl Accounts {
                 {
                     let link = keys.add(key);
                     read.0.push(balance.to_le_bytes());
-                    read.1.push(HolderCell { link, member, currency, frozen, has_reserve: false }.bytes());
+                    let holder =
+                        HolderCell { link, member, currency, frozen, has_reserve: false, institution: None };
+                    read.1.push(holder.bytes());
                 }
             };
             parallel::beside(read_more, || {
@@ -177,9 +179,15 @@ impl Accounts {
     }
 
     /// Opens `count` empty accounts like this one, and returns the first.
-    pub fn open(&mut self, Account { member, key, frozen, currency, .. }: Account, count: u32) -> AccountId {
-        let (first, link) = (self.count, self.keys.adopt(key, count, member));
-        let holder = HolderCell { link, member, currency, frozen, has_reserve: false }.bytes();
+    pub fn open(&mut self, account: Account, count: u32) -> AccountId {
+        self.open_by(account.member, account, count)
+    }
+
+    /// The same, where a new key counts against `sponsor`.
+    pub fn open_by(&mut self, sponsor: ValidatorId, account: Account, count: u32) -> AccountId {
+        let Account { member, key, frozen, currency, institution, .. } = account;
+        let (first, link) = (self.count, self.keys.adopt(key, count, sponsor));
+        let holder = HolderCell { link, member, currency, frozen, has_reserve: false, institution }.bytes();
         self.count += count;
         for number in first..self.count {
             self.balances.append(number, [0; 8]);

@@ -24,11 +24,23 @@ pub fn is_of_generation(content: &Content, epoch: &EpochConfig) -> bool {
 /// For a submission that has authority. Only the keys of accounts have fences.
 ///
 /// A higher number than the key's is no good either, since it may be from a raise that a loss has undone.
-pub fn check_fence(content: &Content, account: impl Fn(AccountId) -> Option<Account>) -> Result<(), Fate> {
+pub fn check_fence(
+    content: &Content,
+    registry: &Registry,
+    account: impl Fn(AccountId) -> Option<Account>,
+) -> Result<(), Fate> {
     let (Some(signed), Scope::Account(actor)) = (content.terms.fence, content.scope()) else { return Ok(()) };
-    match account(actor) {
-        Some(actor) if signed < actor.fence => Err(Fate::Fenced),
-        Some(actor) if signed > actor.fence => Err(Fate::Unauthorised),
+    let Some(first) = account(actor) else { return Ok(()) };
+    // Its actors share a key, so they share a fence unless they differ in their institutions.
+    let fenced_as =
+        |its: &Account| its.institution.filter(|_| registry.open_record(its.institution).is_some());
+    let is_mixed = || {
+        let others = content.lines().map(LineRef::actor).filter(|other| *other != actor);
+        others.filter_map(&account).any(|other| fenced_as(&other) != fenced_as(&first))
+    };
+    match registry.fence_of(&first) {
+        fence if signed < fence => Err(Fate::Fenced),
+        fence if signed > fence || registry.has_institutions() && is_mixed() => Err(Fate::Unauthorised),
         _ => Ok(()),
     }
 }
@@ -54,7 +66,7 @@ impl State {
             return Err(Fate::Early);
         }
         let member = self.authorise(&candidate.submission, &self.governance, |id| self.accounts.get(id))?;
-        check_fence(content, |id| self.accounts.get(id))?;
+        check_fence(content, self.registry(), |id| self.accounts.get(id))?;
         self.check_key_changes(&candidate.submission, &self.ids.extent())?;
         // A conflict would invite a new name, under which the job would issue again.
         let heeds_issuers_first = content.name.is_some() && self.follows(FormatVersion::V5);

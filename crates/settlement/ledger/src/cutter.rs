@@ -287,7 +287,7 @@ impl<'a> Cutter<'a> {
                     let weighed = state.weigh_registry_motion(&approved.motion)?;
                     self.vote_on(member, approved, weighed, State::carry_registry_motion)
                 }
-                order => state.obey_registry_order(member, order)?,
+                order => state.obey_registry_order(member, order, stamp)?,
             },
             MemberOrder::SetCurrency(ref approved) => {
                 let weighed = state.weigh_currency(&approved.motion)?;
@@ -370,6 +370,7 @@ impl<'a> Cutter<'a> {
         header.set_rollout(&governance.rollout);
         header.set_roster(&outline.added.members.mark);
         header.set_registry(&outline.added.members.registry_mark);
+        header.note_institutions(&outline.added.members.registry);
         header.set_suspended(&self.state.suspended());
         if let Some(deadline) = self.state.holds.next_deadline() {
             header.set_due(deadline);

@@ -24,7 +24,7 @@ impl Ledger {
         };
         let authority = self.state.authorise(submission, &certified.outline.governance, holder);
         authority
-            .and_then(|_| check_fence(content, holder))
+            .and_then(|_| check_fence(content, &certified.outline.added.members.registry, holder))
             .and_then(|()| self.state.check_key_changes(submission, &certified.outline.ids))
             .err()
     }

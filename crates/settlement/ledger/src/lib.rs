@@ -23,6 +23,7 @@ mod holds;
 mod import;
 mod index;
 mod inherit;
+mod institutions;
 mod junk;
 mod key_changes;
 mod keys;

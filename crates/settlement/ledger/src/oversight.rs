@@ -4,6 +4,7 @@ use switchyard_types::limits::RESTRICTIONS_MAX;
 use switchyard_types::*;
 
 use crate::lines::{Verdict, require};
+use crate::register::Stamp;
 use crate::state::State;
 
 impl State {
@@ -21,6 +22,9 @@ impl State {
         require(motion.number == self.governance.motions, Outcome::Lapsed)?;
         let member = match motion.change {
             RegistryChange::Overseer { member } => member,
+            RegistryChange::Sponsor { institution, member } => {
+                self.weigh_sponsor(institution).map(|()| Some(member))?
+            }
         };
         require(member.is_none_or(|its| self.committee().has(its)), Outcome::Lapsed)
             .map(|()| Outcome::Settled)
@@ -31,6 +35,7 @@ impl State {
         match motion.change {
             // A new overseer takes over the wait, even if it has resumed its own accounts.
             RegistryChange::Overseer { member } => self.appoint(member, self.oversight().is_awaited),
+            RegistryChange::Sponsor { institution, member } => self.change_sponsor(institution, member),
         }
         self.governance_mut().motions += 1;
     }
@@ -49,10 +54,29 @@ impl State {
     }
 
     /// Any order but a motion.
-    pub fn obey_registry_order(&mut self, member: ValidatorId, order: &RegistryOrder) -> Verdict {
+    pub fn obey_registry_order(
+        &mut self,
+        member: ValidatorId,
+        order: &RegistryOrder,
+        stamp: Stamp,
+    ) -> Verdict {
+        let (_, runs) = order.adopted().unwrap_or_default();
         match *order {
             RegistryOrder::Move(_) => unreachable!("its approvals must be checked"),
             RegistryOrder::Restrict { target, restriction } => self.restrict(member, target, restriction),
+            RegistryOrder::Enrol { member: sponsor, ref names } => self.enrol(member, sponsor, names),
+            RegistryOrder::Name { institution, ref names } => {
+                self.name_institution(member, institution, names)
+            }
+            RegistryOrder::Adopt { institution, .. } => self.adopt(member, institution, &runs),
+            RegistryOrder::Post { institution, ref post } => {
+                self.post_record((member, institution), post, &runs, stamp)
+            }
+            RegistryOrder::OpenAccounts { institution, member: holder, key, currency, count } => {
+                let account =
+                    Account { currency, institution: Some(institution), ..Account::new(holder, key, 0) };
+                self.open_institutions_accounts(member, account, count, stamp.time)
+            }
         }
     }
 
@@ -65,10 +89,11 @@ impl State {
         let exists = match target {
             Target::Account(account) => account.0 < self.accounts.count,
             Target::Member(member) => member.index() < self.committee().numbers(),
+            Target::Institution(institution) => self.registry().institution(institution).is_some(),
         };
         require(exists, Outcome::UnknownAccount)?;
         let oversight = self.oversight();
-        // Restrictions of single accounts must not keep a whole member from being stopped.
+        // Restrictions of single accounts must not keep a whole member or institution from being stopped.
         let takes_room = matches!(target, Target::Account(_))
             && restriction != Restriction::NONE
             && oversight.of(target) == Restriction::NONE;
@@ -80,11 +105,17 @@ impl State {
     /// Whether a restriction stops a change of the account's money by this `net` amount.
     #[inline]
     pub fn is_restricted(&self, account: AccountId, holder: HolderCell, net: i128) -> bool {
-        !self.oversight().restrictions.is_empty() && self.restriction_on(account, holder).stops(net)
+        let may_lack_a_sponsor = holder.institution.is_some() && !self.added.members.mark.frozen.is_empty();
+        (may_lack_a_sponsor || !self.oversight().restrictions.is_empty())
+            && self.restriction_on(account, holder).stops(net)
     }
 
     #[inline(never)]
     fn restriction_on(&self, account: AccountId, holder: HolderCell) -> Restriction {
-        self.registry().restriction_on(account, holder.member, &self.added.members.roster)
+        self.registry().restriction_on(
+            account,
+            (holder.member, holder.institution),
+            &self.added.members.roster,
+        )
     }
 }

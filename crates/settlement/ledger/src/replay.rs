@@ -34,7 +34,9 @@ impl Replay {
                 (Action::Member { member, order }, [outcome]) if outcome.is_success() => {
                     self.obey(accounts, *member, order, *outcome);
                 }
-                (Action::Account { order: AccountOrder::RaiseFence { number }, .. }, [Outcome::Settled]) => {
+                (Action::Account { order: AccountOrder::RaiseFence { number }, .. }, [Outcome::Settled])
+                    if !(INSTITUTION_FENCES.contains(number) && block.header.has_institutions()) =>
+                {
                     self.fences.insert(entry.submission.key, *number);
                 }
                 _ => {}
@@ -78,6 +80,13 @@ impl Replay {
         match *order {
             MemberOrder::FreezeAccount { account: id, frozen } => {
                 accounts.get_mut(&id).into_iter().flatten().for_each(|account| account.frozen = frozen);
+            }
+            MemberOrder::Registry(ref order) => {
+                let (institution, runs) = order.adopted().unwrap_or_default();
+                for run in runs {
+                    let adopted = accounts.range_mut(run).filter_map(|(_, account)| account.as_mut());
+                    adopted.for_each(|account| account.institution = Some(institution));
+                }
             }
             MemberOrder::RekeyAccount { account: id, key } => {
                 if let Some(Some(account)) = accounts.get_mut(&id) {

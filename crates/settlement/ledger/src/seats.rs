@@ -16,6 +16,22 @@ pub struct Ration {
     pub period: Duration,
 }
 
+impl Ration {
+    /// `cleared` is when all that has been drawn will have been earned back.
+    fn allows(self, cleared: Timestamp, now: Timestamp) -> bool {
+        cleared - now <= self.period * (self.burst - 1)
+    }
+
+    fn draw(self, cleared: &mut Timestamp, now: Timestamp) {
+        *cleared = now.max(*cleared) + self.period;
+    }
+
+    /// Draws one, unless there is none left.
+    pub(crate) fn take(self, cleared: &mut Timestamp, now: Timestamp) -> bool {
+        self.allows(*cleared, now).then(|| self.draw(cleared, now)).is_some()
+    }
+}
+
 /// A rejoin costs the others one change of epoch, and nothing that lasts.
 pub const REJOINS: Ration = Ration { burst: 24, period: Duration::from_secs(600) };
 /// A new key begins an era, whose handoff is in every later receipt.
@@ -29,12 +45,11 @@ pub struct Debts(BTreeMap<ValidatorId, Timestamp>);
 
 impl Debts {
     pub fn allows(&self, ration: Ration, member: ValidatorId, now: Timestamp) -> bool {
-        self.0.get(&member).is_none_or(|cleared| *cleared - now <= ration.period * (ration.burst - 1))
+        self.0.get(&member).is_none_or(|cleared| ration.allows(*cleared, now))
     }
 
     pub fn draw(&mut self, ration: Ration, member: ValidatorId, now: Timestamp) {
-        let cleared = self.0.entry(member).or_default();
-        *cleared = now.max(*cleared) + ration.period;
+        ration.draw(self.0.entry(member).or_default(), now);
     }
 
     /// For when the key that ran up the debt is replaced, since it may have been a thief's.

@@ -33,8 +33,12 @@ impl State {
     /// The accounts of a member that has left without a successor are frozen, and suspended only once they have one.
     #[inline]
     pub fn is_suspended(&self, holder: HolderCell) -> bool {
-        self.oversight().is_awaited
-            || self.governance.suspension.members.contains(holder.member) && self.has_keeper(holder.member)
+        let suspended = &self.governance.suspension.members;
+        let member = match holder.institution {
+            Some(_) if !suspended.is_empty() => self.answering_member(holder),
+            _ => holder.member,
+        };
+        self.oversight().is_awaited || suspended.contains(member) && self.has_keeper(member)
     }
 
     /// A number that a loss has retired has no accounts, and no keeper either.

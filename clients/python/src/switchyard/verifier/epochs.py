@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Self
 
 from .ancestry import descends_from
-from .chain import RETIRED_EXTENSION, Certificate, Epoch, Finality, Handoff, Header
+from .chain import INSTITUTIONS_EXTENSION, RETIRED_EXTENSION, Certificate, Epoch, Finality, Handoff, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import NewerFormat, ProofError, decode, require, uint
 from .genesis import Genesis, Model, liars_max
@@ -185,7 +185,9 @@ class Epochs:
         for signer, signature in certificate.signatures:
             require(verifies(epoch.validator_keys[signer], signed, signature), f"signature {signer} is wrong")
         of_next_epoch = header.next_epoch.extensions.keys() - {RETIRED_EXTENSION} if header.next_epoch else ()
-        if any(number % 2 for number in (*header.extensions, *of_next_epoch)):
+        if any(
+            number % 2 for number in (*header.extensions.keys() - {INSTITUTIONS_EXTENSION}, *of_next_epoch)
+        ):
             raise NewerFormat(f"an extension in block {header.height} that it may not ignore")
         require(header.generation == epoch.generation, f"block {header.height} is of another generation")
 

@@ -40,6 +40,8 @@ class Account:
     currency: int = 0
     held: int = 0
     fence: int = 0
+    """Its key's. Once its institution is open, that has a fence which counts instead."""
+    institution: int | None = None
 
     def encode(self) -> bytes:
         """Its bytes in a genesis."""

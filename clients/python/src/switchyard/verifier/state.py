@@ -11,6 +11,7 @@ from .genesis import Account
 MARKER = b"\xff" * 4
 EMPTY_STEP = [bytes(32)] * 3
 FROZEN, HAS_RESERVE = 1, 2
+NO_MEMBER = 65_535
 
 
 class _LeafProof(NamedTuple):
@@ -71,13 +72,15 @@ def _read_account(reader: Reader, header: Header, account: int) -> Account | Non
         HOLDERS.cell(leaves[1], holders, account),
     )
     link, member, currency, flags, held = holder.uint(4), holder.uint(2), holder.uint(1), holder.uint(1), 0
+    high, member = (0, member) if member == NO_MEMBER else divmod(member, 1024)
+    institution = (high << 6 | flags >> 2) or None
     require(bool(flags & HAS_RESERVE) == (len(leaves) == 4), "the proof has the wrong number of leaves")
     if flags & HAS_RESERVE:
         reserve = RESERVES.cell(leaves[2], reserves, link)
         held, link = reserve.uint(8), reserve.uint(4)
     key = KEYS.cell(leaves[-1], keys, link)
     frozen = bool(flags & FROZEN) or member in header.frozen_members()
-    return Account(member, key.take(32), balance, frozen, currency, held, fence=key.uint(8))
+    return Account(member, key.take(32), balance, frozen, currency, held, key.uint(8), institution)
 
 
 def _read_old_account(reader: Reader, header: Header, account: int) -> Account | None:

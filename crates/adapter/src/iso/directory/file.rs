@@ -7,6 +7,7 @@ use std::path::Path;
 use serde::Deserialize;
 use switchyard_client::FileError;
 use switchyard_types::AccountId;
+pub use switchyard_types::full_bic as full;
 use toml::Value;
 
 use super::history::History;
@@ -50,11 +51,6 @@ pub struct Entry {
 pub struct FormerAccount {
     pub account: AccountId,
     pub until: String,
-}
-
-/// The form of 11 characters.
-pub fn full(bic: &str) -> String {
-    format!("{bic:X<11}")
 }
 
 impl File {

@@ -6,6 +6,7 @@ use switchyard_types::{AccountId, Timestamp};
 
 use crate::config::HISTORY;
 
+#[derive(Clone)]
 pub struct History {
     /// Of 11 characters. The first is the bank's permanent id.
     pub bics: Vec<String>,

@@ -1,6 +1,7 @@
-//! The banks, by their names and their accounts. `directory.toml` states each one's whole [history](History), so all adapters
+//! The banks, by their names and their accounts. Its record or `directory.toml` states each one's whole [history](History), so all adapters
 //! know the same of a bank, whenever they were started.
 
+mod enrolled;
 mod file;
 mod history;
 mod known;
@@ -14,6 +15,8 @@ use std::sync::Arc;
 use switchyard_client::FileError;
 use switchyard_types::{AccountId, Timestamp};
 
+use self::enrolled::Address;
+pub use self::enrolled::{Enrolled, enrolment_orders};
 use self::file::{File, full};
 pub use self::history::History;
 pub use self::known::export_directory;
@@ -21,14 +24,21 @@ use super::courier::Courier;
 use crate::config::Config;
 use crate::problem::{Kind, Result, require};
 
+#[derive(Clone)]
 pub struct Bank {
     /// Today's, of 11 characters.
     pub bic: String,
+    /// Today's.
+    clearing_ids: Vec<String>,
     /// Today's, by currency. A bank that has left has none.
     accounts: BTreeMap<String, AccountId>,
     pub history: History,
     /// A bank that has left may have none.
     pub courier: Option<Arc<Courier>>,
+    /// Its record says so, or gives no way to its adapter.
+    pub is_signed_off: bool,
+    /// Why its record and the file cannot both be right.
+    pub dispute: Option<String>,
 }
 
 /// Its maps give places in `banks`.
@@ -39,6 +49,8 @@ pub struct Directory {
     by_name: HashMap<String, usize>,
     by_past_clearing_id: HashMap<String, Vec<usize>>,
     by_past_account: BTreeMap<AccountId, Vec<usize>>,
+    /// The ways to the adapters that records give.
+    posted: HashMap<Address, Arc<Courier>>,
 }
 
 impl Directory {
@@ -55,20 +67,31 @@ impl Directory {
             couriers.insert((entry.adapter.clone(), entry.certificate.clone()), Arc::new(courier));
         }
         known::admit(data, &path, &file, &histories)?;
+        Ok(Self::of(file.banks.into_iter().zip(histories).map(|(entry, history)| Bank {
+            courier: couriers.get(&(entry.adapter, entry.certificate)).cloned(),
+            bic: full(&entry.bic),
+            clearing_ids: entry.clearing_ids,
+            accounts: entry.accounts,
+            history,
+            is_signed_off: false,
+            dispute: None,
+        })))
+    }
+
+    fn of(banks: impl Iterator<Item = Bank>) -> Self {
         let mut directory = Self::default();
-        for (place, (entry, history)) in file.banks.into_iter().zip(histories).enumerate() {
-            let names = history.bics.iter().cloned().chain(entry.clearing_ids);
-            directory.by_name.extend(names.map(|name| (name, place)));
-            for id in &history.clearing_ids {
+        for (place, bank) in banks.enumerate() {
+            let names = bank.history.bics.iter().chain(&bank.clearing_ids);
+            directory.by_name.extend(names.map(|name| (name.clone(), place)));
+            for id in &bank.history.clearing_ids {
                 directory.by_past_clearing_id.entry(id.clone()).or_default().push(place);
             }
-            for account in history.accounts.keys() {
+            for account in bank.history.accounts.keys() {
                 directory.by_past_account.entry(*account).or_default().push(place);
             }
-            let courier = couriers.get(&(entry.adapter, entry.certificate)).cloned();
-            directory.banks.push(Bank { bic: full(&entry.bic), accounts: entry.accounts, history, courier });
+            directory.banks.push(bank);
         }
-        Ok(directory)
+        directory
     }
 
     /// The bank that has `name`, and then its head office.
@@ -125,10 +148,10 @@ impl Directory {
     }
 
     /// The way to the bank that a paid message means by `name`, where its line has this `account`.
-    pub fn courier(&self, name: &str, account: AccountId) -> Result<&Courier> {
+    pub fn courier(&self, name: &str, account: AccountId) -> Result<Arc<Courier>> {
         let bank = self.bearers(name).into_iter().find(|bank| bank.history.has_had(account));
         let lack = || Kind::UnknownBank.because(format!("{name:.40} has no adapter for account {account}"));
-        bank.and_then(|bank| bank.courier.as_deref()).ok_or_else(lack)
+        bank.and_then(|bank| bank.courier.clone()).ok_or_else(lack)
     }
 
     /// It and all other accounts that its present and former banks have or have had.

@@ -3,6 +3,7 @@
 //! - `hold` is the id of the line's hold or deal. A deal has no single payer or payee, so `from` and `to` both give your own
 //!   account.
 //! - `linked` is `true` if the line was to settle together with the one at the next `index`.
+//! - An institution's `sign_off` and `sign_on` are notices too.
 //! - A notice of `raise_fence` has the fence's number in `reference`. In one of `open_accounts`, `from` and `to` are the
 //!   first and last new accounts.
 //! - A reference that a spreadsheet would run as a formula gets an apostrophe in front, in every CSV that the commands write.

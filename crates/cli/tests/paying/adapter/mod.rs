@@ -4,6 +4,7 @@ mod access;
 mod checkpoints;
 mod crashes;
 mod history;
+mod institutions;
 mod iso;
 mod iso_banks;
 mod iso_delivery;

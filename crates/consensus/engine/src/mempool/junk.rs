@@ -82,6 +82,13 @@ impl Rations {
                 Action::Member { order: MemberOrder::ChangeOperator(_), .. } => {
                     self.stale_member_keys = until
                 }
+                // An institution's fence stands for keys that the order does not name.
+                Action::Account { order: AccountOrder::RaiseFence { number }, .. }
+                    if INSTITUTION_FENCES.contains(&number) =>
+                {
+                    self.stale_fences.fill(until)
+                }
+                Action::Member { order: MemberOrder::Registry(_), .. } => self.stale_fences.fill(until),
                 Action::Account { order: AccountOrder::RaiseFence { .. }, .. } => {
                     self.stale_fences[fence_record(&submission.key)] = until;
                 }

@@ -135,9 +135,22 @@ fn state(
     }
     let missing =
         || Refusal::new(Cause::NotFound, height.0, format!("there is no account {id} at height {height}"));
-    let Account { member, key, balance, frozen, currency, held, fence } = account.ok_or_else(missing)?;
+    let Account { member, key, balance, frozen, currency, held, fence, institution } =
+        account.ok_or_else(missing)?;
+    let institution = institution.unwrap_or_default().0.into();
     let (member, key, currency) = (member.0.into(), Bytes::copy_from_slice(&key.0), currency.0.into());
-    Ok(AccountState { member, key, balance, frozen, proof, currency, held, fence, missing: false })
+    Ok(AccountState {
+        member,
+        key,
+        balance,
+        frozen,
+        proof,
+        currency,
+        held,
+        fence,
+        missing: false,
+        institution,
+    })
 }
 
 pub(super) async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {

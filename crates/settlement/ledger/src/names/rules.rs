@@ -1,6 +1,8 @@
 //! The daily names that a submission needs, and what an included one leaves in the book.
 
 use foldhash::HashMap;
+use std::borrow::Cow;
+
 use switchyard_types::*;
 
 use super::keys::{anchor, cut_key};
@@ -48,7 +50,7 @@ impl State {
                     || self.counts_as_claim(content) && self.quota.has_spare(account, day, limits)
             }
             (Scope::Member(member), Action::Member { order, .. }) => {
-                self.added.orders.has_room(member, order, day, limits)
+                self.added.orders.has_room(member, &self.rationed_as(order), day, limits)
             }
             // A validator's key must not spend its operator's names, and needs none.
             (Scope::Member(_), _) => false,
@@ -58,6 +60,17 @@ impl State {
             // A submission that is still valid tomorrow may be included then, so its refusal is not final.
             false if day_of(content.last_time()) != day => Err(Fate::Full),
             false => Err(Fate::OutOfNames),
+        }
+    }
+
+    /// The order whose ration of names this one draws on. Before version 5, one on the registry is a motion like any other.
+    fn rationed_as<'a>(&self, order: &'a MemberOrder) -> Cow<'a, MemberOrder> {
+        match order {
+            MemberOrder::Registry(its) if self.follows(FormatVersion::V5) => match **its {
+                RegistryOrder::OpenAccounts { key, .. } => Cow::Owned(MemberOrder::OpenAccount { key }),
+                _ => Cow::Borrowed(order),
+            },
+            _ => Cow::Borrowed(order),
         }
     }
 
@@ -108,7 +121,8 @@ impl State {
                     self.quota.charge((account, self.member_of(account)), day, is_wasted, &limits);
                 }
                 (Scope::Member(member), Action::Member { order, .. }) => {
-                    self.added.orders.charge((member, order), day, outcomes[0], &limits);
+                    let order = self.rationed_as(order);
+                    self.added.orders.charge((member, &order), day, outcomes[0], &limits);
                 }
                 (Scope::Member(_), _) => unreachable!("a validator's key has no names"),
             }

@@ -13,6 +13,7 @@ mod founding;
 mod hold_labels;
 mod hold_room;
 mod holds;
+mod institutions;
 mod key_changes;
 mod keys;
 mod lagging;

@@ -29,7 +29,7 @@ pub(super) fn touched(step: &Step) -> impl Iterator<Item = (&Header, Vec<Account
 fn amended(order: &Action, outcome: Outcome) -> Vec<AccountId> {
     use MemberOrder::*;
     match (order, outcome) {
-        (Action::Member { order: OpenAccounts { .. }, .. }, Outcome::Opened(_)) => {
+        (Action::Member { order: OpenAccounts { .. } | Registry(_), .. }, Outcome::Opened(_)) => {
             vec![ANY_ACCOUNT, Activity::OPENED_IN_BULK]
         }
         (&Action::Account { account, .. }, Outcome::Settled) => vec![ANY_ACCOUNT, account],
