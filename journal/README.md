@@ -70,6 +70,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [How `bench` sends and checks the night](decisions/measuring-the-night.md)
 - [How many peers a restarted validator must hear](decisions/reports-at-a-restart.md)
 - [Huge pages](decisions/huge-pages.md)
+- [Institutions on the chain](decisions/institutions-on-the-chain.md)
 - [Judging each row of a file alone](decisions/judging-each-row-alone.md)
 - [Keeping block time from running ahead](decisions/block-time.md)
 - [Keeping names for good](decisions/names-for-good.md)

@@ -601,11 +601,14 @@ fn running_adapters_forget_a_record_that_a_loss_has_undone_and_hold_nothing_for_
 
     let mut doomed = Doomed::of(Net::start(10_000));
     doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
-    let line = |member| format!("adapter --member {member} --dir a{member} --listen 127.0.0.1:0 --timeout 100");
+    let line =
+        |member| format!("adapter --member {member} --dir a{member} --listen 127.0.0.1:0 --timeout 100");
     let [a, b, c] = [0, 1, 2].map(|member| Adapter::start(doomed.net.folder.command(&line(member))));
     let enrol = |doomed: &Doomed, bic: &str, member: u32, adapter: &Adapter| {
         doomed.run(&format!("institution enrol --bics {bic} --sponsor {member}")).done();
-        doomed.run(&format!("institution post {bic} --accounts {member} --adapter http://{}", adapter.address)).done();
+        doomed
+            .run(&format!("institution post {bic} --accounts {member} --adapter http://{}", adapter.address))
+            .done();
         await_status(adapter, 200);
     };
     doomed.run("overseer now --overseer 3").done();
@@ -630,5 +633,8 @@ fn running_adapters_forget_a_record_that_a_loss_has_undone_and_hold_nothing_for_
     expect(&send(&a, &pacs_009(A, C, &uetr(3))), SETTLED);
     expect(&send(&c, &pacs_009(C, B, &uetr(5))), SETTLED);
     await_letter(&b, &mut "0".into(), &uetr(5));
-    assert_eq!([1, 2].map(|its| doomed.run(&format!("balance {its}")).done()["balance"].take()), [10_503, 10_000]);
+    assert_eq!(
+        [1, 2].map(|its| doomed.run(&format!("balance {its}")).done()["balance"].take()),
+        [10_503, 10_000]
+    );
 }

@@ -126,7 +126,10 @@ pub fn enrolment_orders(folder: &Path) -> Result<Vec<String>, FileError> {
         };
         let ids = option("clearing-ids", Some(entry.clearing_ids.join(",")).filter(|its| !its.is_empty()));
         let address = option("adapter", entry.adapter.clone())
-            + &option("adapter-certificates", entry.certificate.as_ref().map(|its| folder.join(its).display().to_string()));
+            + &option(
+                "adapter-certificates",
+                entry.certificate.as_ref().map(|its| folder.join(its).display().to_string()),
+            );
         commands
             .push(format!("switchyard institution enrol --bics {}{ids} --sponsor MEMBER", bics.join(",")));
         commands.push(format!("switchyard institution post {} --accounts {accounts}{address}", bics[0]));
