@@ -104,6 +104,8 @@ pub struct BatchStart {
     pub fates: u32,
     pub entries: u32,
     pub outcomes: u32,
+    /// The batch may hold something other than lines.
+    pub may_have_orders: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -123,6 +125,14 @@ impl Step {
     pub fn included(&self) -> impl Iterator<Item = Glance<'_>> {
         let glances = self.batches.iter().flat_map(Batch::glances).zip(&self.execution.fates);
         glances.filter_map(|(glance, fate)| (*fate == Fate::Included).then_some(glance))
+    }
+
+    /// Those that are orders. It reads no batch if the execution knows that there are none.
+    pub fn included_orders(&self) -> impl Iterator<Item = Submission> {
+        let starts = &self.execution.starts;
+        let may_have_any = starts.is_empty() || starts.iter().any(|start| start.may_have_orders);
+        let included = may_have_any.then(|| self.included()).into_iter().flatten();
+        included.filter(|glance| glance.is_order).map(|order| order.decode())
     }
 
     /// Panics unless the execution is that of these batches.

@@ -97,7 +97,7 @@ impl<'a> Cutter<'a> {
             let (mut records, mut lookahead) = (&window.records[..], Lookahead::default());
             for (place, candidate) in (0..).zip(window.warm_candidates()) {
                 lookahead.advance(window, self.state, place as usize, candidate.line_count());
-                self.note_start(candidate.batch);
+                self.note_start(candidate);
                 let Some(fate) = self.decide((number, place), candidate, records) else {
                     return candidate.batch;
                 };
@@ -133,14 +133,16 @@ impl<'a> Cutter<'a> {
         Some(())
     }
 
-    fn note_start(&mut self, batch: u32) {
+    fn note_start(&mut self, candidate @ &Candidate { batch, .. }: &Candidate) {
         let Execution { headers, fates, outcomes, starts, .. } = &mut self.execution;
         if starts.len() <= batch as usize {
             let entries =
                 headers.iter().map(|header| header.entries).sum::<u32>() + self.block.entries.count();
-            let start = BatchStart { fates: fates.len() as u32, entries, outcomes: outcomes.len() as u32 };
-            starts.resize(batch as usize + 1, start);
+            let (fates, outcomes) = (fates.len() as u32, outcomes.len() as u32);
+            starts
+                .resize(batch as usize + 1, BatchStart { fates, entries, outcomes, may_have_orders: false });
         }
+        starts[batch as usize].may_have_orders |= candidate.line_count() == 0;
     }
 
     /// None if the epoch ends before the submission.

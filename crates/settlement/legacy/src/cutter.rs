@@ -108,7 +108,12 @@ impl<'a> Cutter<'a> {
         if starts.len() <= batch as usize {
             let entries =
                 headers.iter().map(|header| header.entries).sum::<u32>() + self.block.leaves.count();
-            let start = BatchStart { fates: fates.len() as u32, entries, outcomes: outcomes.len() as u32 };
+            let start = BatchStart {
+                fates: fates.len() as u32,
+                entries,
+                outcomes: outcomes.len() as u32,
+                may_have_orders: true,
+            };
             starts.resize(batch as usize + 1, start);
         }
     }

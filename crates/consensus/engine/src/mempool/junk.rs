@@ -74,7 +74,7 @@ impl Rations {
 
     fn note_new_keys(&mut self, now: Time, step: &Step) {
         let until = now + BATCH_AGE_MAX;
-        for submission in step.included().filter(|glance| glance.is_order).map(|order| order.decode()) {
+        for submission in step.included_orders() {
             match submission.content.action {
                 Action::Member { order: MemberOrder::RekeyAccount { account, .. }, .. } => {
                     self.stale_account_keys[key_record(account)] = until;
@@ -136,11 +136,9 @@ impl Rations {
         }
         let (mut fates, mut charged) = (step.execution.fates.iter(), Set::default());
         for (batch, &named) in step.batches.iter().zip(&step.proposal.batches) {
-            let junk = batch
-                .submissions()
-                .zip(&mut fates)
-                .filter(|((submission, _), fate)| self.is_junk(now, submission, fate));
-            let bytes = junk.map(|((_, encoding), _)| encoding.len()).sum();
+            let suspects = batch.glances().zip(&mut fates).filter(|(_, fate)| may_be_junk(fate));
+            let junk = suspects.filter(|(glance, fate)| self.is_junk(now, &glance.decode(), fate));
+            let bytes = junk.map(|(glance, _)| glance.encoding.len()).sum();
             if is_true(named) && charged.insert(named.id) {
                 self.debts[named.source.index()].charge(now, price(bytes));
             }

@@ -114,6 +114,7 @@ impl Run {
         let next = model.bank.suspended.iter().next();
         batches.extend(next.map(|member| vec![self.chain.order(member.0, MemberOrder::RESUME)]));
         let step = self.chain.execute(&batches.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        assert_eq!(step.included_orders().count(), step.included().filter(|its| its.is_order).count());
         self.lagging.decide(&step);
         let Execution { fates, outcomes, trees, .. } = &*step.execution;
         assert_eq!(Expected::of(&step.execution), model.execute(&step.proposal, &step.batches));

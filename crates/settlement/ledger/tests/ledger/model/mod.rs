@@ -217,8 +217,10 @@ impl Model {
         for batch in batches {
             let entries = expected.fates.iter().filter(|fate| **fate == Fate::Included).count() as u32;
             let (fates, outcomes) = (expected.fates.len() as u32, expected.outcomes.len() as u32);
-            expected.starts.push(BatchStart { fates, entries, outcomes });
+            expected.starts.push(BatchStart { fates, entries, outcomes, may_have_orders: false });
             for (submission, _) in batch.submissions() {
+                expected.starts.last_mut().unwrap().may_have_orders |=
+                    submission.content.lines().next().is_none();
                 let verdict = self.judge(&submission);
                 if let Ok(member) = verdict {
                     let takes_turn = self.is_crowded();
