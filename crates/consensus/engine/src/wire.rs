@@ -153,6 +153,8 @@ pub enum Message {
     Headers(Vec<Header>),
     /// The sender will stop in a moment, as planned, and should be spared all duties. Since wire version 9.
     Draining,
+    /// Follows each heartbeat of an idle follower, which then needs fewer from other such followers. Since wire version 9.
+    Resting,
 }
 
 /// A committed proposal, and the newest block after it.
@@ -408,7 +410,7 @@ impl Message {
     /// The lane that it usually takes.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Vote { .. } | Self::Quorum { .. } | Self::Pong { .. } => Lane::Signals,
+            Self::Vote { .. } | Self::Quorum { .. } | Self::Pong { .. } | Self::Resting => Lane::Signals,
             Self::Heartbeat(heartbeat) if !heartbeat.has_reports() => Lane::Signals,
             // It follows the batches that it names, so nobody asks for one that is on its way.
             Self::Shown(_) => Lane::Batches,

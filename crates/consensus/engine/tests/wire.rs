@@ -146,6 +146,7 @@ fn samples_since_9() -> Vec<Message> {
         Message::Request(Request::Headers { proposal: digest }),
         Message::Headers(vec![header]),
         Message::Draining,
+        Message::Resting,
     ]
 }
 

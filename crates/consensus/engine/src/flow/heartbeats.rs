@@ -6,11 +6,14 @@ use super::*;
 use crate::line::{Line, Share};
 use crate::pace::Slowdown;
 use crate::peers::debt::Debt;
+use crate::peers::rest::Scene;
 use crate::peers::{crowd, heartbeat_interval};
 use crate::stagger::{TURN_INTERVAL, TURN_PEERS};
 use crate::wire::{Heartbeat, Holdings, Lane, Overdue};
 
 const HEARTBEATS_AT_ONCE: usize = 16;
+/// The first wire version that has [`Message::Resting`].
+const REST_WIRE_MIN: u16 = 9;
 /// What all copies of the list of overdue batches may come to. Lists grow long just when the network is stalled or full,
 /// and among 49 validators a long one in every heartbeat would be more bytes than the reference load.
 const OVERDUE_BYTES_PER_SECOND: f64 = 400e3;
@@ -105,11 +108,24 @@ impl Core {
             // A pause of this thread may have left some without the last one.
             self.send_owed_heartbeats(usize::MAX);
         }
-        (self.heartbeats.owed, self.heartbeats.next) = (self.peers.linked(), now);
+        let scene = self.idle_scene().filter(|_| voting && !is_urgent);
+        (self.heartbeats.owed, self.heartbeats.next) = (self.peers.beat(now, scene), now);
         self.heartbeats.is_urgent = is_urgent;
         if is_urgent && self.peers.committee().groups() == 1 {
             self.send_owed_heartbeats(usize::MAX);
         }
+    }
+
+    /// None if there is any work.
+    fn idle_scene(&self) -> Option<Scene> {
+        let (tree, validators) = (&self.chain.tree, || self.peers.committee().validators());
+        let has_work = tree.ready().chain(tree.gathering()).next().is_some()
+            || self.mempool.pool.loose_bytes() > 0
+            || self.own_batches.oldest().is_some()
+            || self.is_behind();
+        let leader = self.leader.filter(|_| !has_work)?;
+        let voters = validators().filter(|&its| self.peers.is_voter(self.now, its)).collect();
+        Some(Scene { position: self.chain.position(), leader, voters })
     }
 
     pub(super) fn send_due_heartbeats(&mut self) {
@@ -153,12 +169,15 @@ impl Core {
             trusted_time: self.peers.clock.trusted_time(now),
             sent: now,
             echo: self.peers.echo_for(now, peer),
-            ping: self.peers.distances.ping(now, peer),
+            ping: self.peers.rest.allows_ping().then(|| self.peers.distances.ping(now, peer)).flatten(),
             ..self.heartbeats.newest.clone()
         };
         self.router.report(peer, &mut heartbeat);
         messages::leave_out_newcomers(&mut heartbeat, self.chain.epochs.current().committee());
         self.outbox.send_on(Recipient::One(peer), lane, &Message::Heartbeat(Box::new(heartbeat)));
+        if self.peers.rest.is_on() && self.peers[peer].wire >= Some(REST_WIRE_MIN) {
+            self.outbox.send_to(peer, &Message::Resting);
+        }
         self.send_newest_votes(peer);
     }
 }

@@ -82,6 +82,7 @@ impl Message {
             | Self::Manifest(_)
             | Self::Pruned
             | Self::Draining
+            | Self::Resting
             | Self::Landmark { .. }
             | Self::Shown(_)
             | Self::Entrusted(..)

@@ -49,6 +49,7 @@ mod panels;
 mod passed_quorums;
 mod planned_stops;
 mod relays;
+mod resting;
 mod rival_chains;
 mod rolling;
 mod slow_disks;

@@ -1,0 +1,64 @@
+//! The followers of an idle network send each other fewer heartbeats.
+
+use switchyard_engine::wire::Lane;
+
+use crate::fixture::*;
+
+const VALIDATORS: usize = 19;
+
+fn live_peers(cluster: &Cluster, machine: MachineId) -> usize {
+    cluster.status(machine).unwrap().peers.iter().filter(|peer| peer.live).count()
+}
+
+fn signal_bytes(cluster: &mut Cluster) -> u64 {
+    cluster.measure(seconds(2)).usage.bytes_by_lane[Lane::Signals as usize]
+}
+
+fn rested(protocol: &'static str) -> Cluster {
+    let mut cluster = evenly_spread(protocol, VALIDATORS, millis(40));
+    let awake = signal_bytes(&mut cluster);
+    cluster.run_for(seconds(12));
+    let resting = signal_bytes(&mut cluster);
+    assert!(resting * 2 < awake, "{resting} bytes against {awake}");
+    cluster
+}
+
+/// How long a payment takes that comes just as the leader and the five after it freeze.
+fn wait_after_an_outage(mut cluster: Cluster) -> std::time::Duration {
+    let (leader, began) = (cluster.leader().unwrap(), cluster.now());
+    let frozen = Vec::from_iter((0..6).map(|step| (leader + step) % VALIDATORS));
+    frozen.iter().for_each(|&machine| cluster.pause(machine));
+    let rest = cluster.others(&frozen);
+    cluster.settle(rest[0], &rest, SOON);
+    cluster.now() - began
+}
+
+#[test]
+fn nobody_seems_gone_during_a_rest_or_at_its_end() {
+    for protocol in ["panel", "hotstuff", "raft"] {
+        let mut cluster = rested(protocol);
+        let (all, everyone) = (live_peers(&cluster, 0), cluster.everyone());
+        let lacks_one = |cluster: &Cluster| everyone.iter().any(|&its| live_peers(cluster, its) < all);
+        assert!(all >= VALIDATORS - 1 && !cluster.run_until(seconds(1), lacks_one));
+        let payment = cluster.pay(7);
+        assert!(!cluster.run_until(seconds(2), lacks_one) && cluster.is_final(&payment));
+    }
+}
+
+#[test]
+fn a_follower_that_freezes_during_a_rest_is_missed_everywhere_within_two_seconds() {
+    let mut cluster = rested("panel");
+    let (all, frozen) = (live_peers(&cluster, 0), cluster.others(&[cluster.leader().unwrap()])[0]);
+    cluster.pause(frozen);
+    let rest = cluster.others(&[frozen]);
+    cluster
+        .expect("all miss it", seconds(2), |cluster| rest.iter().all(|&its| live_peers(cluster, its) < all));
+}
+
+#[test]
+fn a_rest_adds_under_a_second_to_an_outage() {
+    let awake = wait_after_an_outage(evenly_spread("panel", VALIDATORS, millis(40)));
+    let resting = wait_after_an_outage(rested("panel"));
+    println!("{awake:?} awake, {resting:?} resting");
+    assert!(resting < awake + seconds(1));
+}
