@@ -1,6 +1,6 @@
 //! The followers of an idle network send each other fewer heartbeats.
 
-use switchyard_engine::wire::Lane;
+use switchyard_engine::wire::Message;
 
 use crate::fixture::*;
 
@@ -10,16 +10,9 @@ fn live_peers(cluster: &Cluster, machine: MachineId) -> usize {
     cluster.status(machine).unwrap().peers.iter().filter(|peer| peer.live).count()
 }
 
-fn signal_bytes(cluster: &mut Cluster) -> u64 {
-    cluster.measure(seconds(2)).usage.bytes_by_lane[Lane::Signals as usize]
-}
-
 fn rested(protocol: &'static str) -> Cluster {
     let mut cluster = evenly_spread(protocol, VALIDATORS, millis(40));
-    let awake = signal_bytes(&mut cluster);
     cluster.run_for(seconds(12));
-    let resting = signal_bytes(&mut cluster);
-    assert!(resting * 2 < awake, "{resting} bytes against {awake}");
     cluster
 }
 
@@ -31,6 +24,22 @@ fn wait_after_an_outage(mut cluster: Cluster) -> std::time::Duration {
     let rest = cluster.others(&frozen);
     cluster.settle(rest[0], &rest, SOON);
     cluster.now() - began
+}
+
+#[test]
+fn a_resting_follower_sends_a_quarter_of_its_heartbeats_but_all_to_the_leader() {
+    let mut cluster = rested("panel");
+    let follower = cluster.others(&[cluster.leader().unwrap()])[0];
+    let sent =
+        lie_with(&mut cluster, follower, |_, its| matches!(its, Message::Heartbeat(_)).then(|| vec![its]));
+    let in_two_seconds = |cluster: &mut Cluster| {
+        sent.set(0);
+        cluster.run_for(seconds(2));
+        sent.get() / 10
+    };
+    assert!((10..=11).contains(&in_two_seconds(&mut cluster)));
+    cluster.settle(follower, &cluster.everyone(), SOON);
+    assert!((35..=37).contains(&in_two_seconds(&mut cluster)));
 }
 
 #[test]
