@@ -48,7 +48,15 @@ impl Lengthener {
 
     /// The whole of the inclusion that was taken last.
     pub fn inclusion(&self, sent: &[u8]) -> Vec<u8> {
-        [&self.head, sent, &self.tail].concat()
+        let mut whole = Vec::new();
+        self.write_inclusion(sent, &mut whole);
+        whole
+    }
+
+    /// The same, in place of what `whole` holds.
+    pub fn write_inclusion(&self, sent: &[u8], whole: &mut Vec<u8>) {
+        whole.clear();
+        [&self.head, sent, &self.tail].into_iter().for_each(|part| whole.extend_from_slice(part));
     }
 }
 

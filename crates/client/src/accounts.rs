@@ -154,7 +154,7 @@ impl Client {
     ) -> Result<Accounts, Error> {
         let prefer = accounts.first().and_then(|first| self.validator_for(Scope::Account(*first)));
         let (client, ids) = (self.for_accounts(accounts.len()), Arc::<[_]>::from(accounts));
-        let plan = Plan { kind: Kind::Read, prefer: source.or(prefer), width: 1, queues: false };
+        let plan = Plan { kind: Kind::Read, prefer: source.or(prefer), width: 1 };
         let is_holder =
             |source| accounts.iter().all(|id| self.validator_for(Scope::Account(*id)) == Some(source));
         let holder = prefer.filter(|source| proofs == Proofs::Skipped && is_holder(*source));

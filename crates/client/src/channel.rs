@@ -46,7 +46,7 @@ pub(crate) struct Channels {
     pub chain: Arc<Chain>,
     observers: BTreeMap<ValidatorId, String>,
     tls: Option<Arc<Tls>>,
-    runtime: Handle,
+    pub runtime: Handle,
     opened: Box<[OnceLock<Box<Opened>>]>,
 }
 

@@ -12,11 +12,9 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use switchyard_api::Cause;
 use switchyard_types::*;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::absent::Dispensable;
-use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::channel::Channels;
 use crate::distances::Distances;
@@ -28,21 +26,19 @@ use crate::links::Links;
 use crate::look::Looks;
 use crate::names::NameReads;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
-use crate::pace::{Pace, Payments};
 use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
-use crate::silence::Lookout;
 use crate::standing::Standing;
-use crate::submit::IN_FLIGHT_MAX;
-use crate::unsent::Unsent;
+use crate::streams::Streams;
+use crate::submit::Unsent;
 use crate::{Confirmation, Error, Network, channel};
 
 /// What the client takes to be normal until it has timed an answer.
 const SUBMIT_WAIT_ASSUMED: Duration = Duration::from_millis(250);
 const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
 /// A longer timeout counts as this, which can safely be added to an instant.
-const TIMEOUT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
+pub(crate) const TIMEOUT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -88,9 +84,9 @@ pub(crate) struct Shared {
     pub direct_links: Option<Links>,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
-    pub in_flight: Semaphore,
-    pub backlog: Backlog,
-    pub pace: Arc<Pace>,
+    /// On the connections of the two kinds of links.
+    pub streams: Arc<Streams>,
+    pub bulk_streams: Arc<Streams>,
     pub standing: Standing,
     pub looks: Arc<Looks>,
     pub latest: LatestReads,
@@ -115,8 +111,8 @@ pub(crate) struct Shared {
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        let closed = Setback::unreachable("the client has closed");
-        self.links.made().chain(self.bulk_links.made()).for_each(|link| link.end(&closed));
+        self.streams.close();
+        self.bulk_streams.close();
     }
 }
 
@@ -133,38 +129,24 @@ impl Client {
 
     /// A client with connections of its own, which adds what it proves to `chain`.
     pub(crate) fn proving(chain: Arc<Chain>, network: Network, options: Options) -> Result<Self, Error> {
-        Self::build(chain, Arc::default(), network, options)
-    }
-
-    fn build(
-        chain: Arc<Chain>,
-        payments: Arc<Payments>,
-        network: Network,
-        options: Options,
-    ) -> Result<Self, Error> {
         let (only, timeout) = (options.only, options.timeout.min(TIMEOUT_MAX));
         let (committee, distances) = (chain.seats.get(), Distances::new());
         let submissions = Arc::new(Health::new(chain.seats.clone(), distances.clone(), SUBMIT_WAIT_ASSUMED));
         let reads = Arc::new(Health::new(chain.seats.clone(), distances, READ_WAIT_ASSUMED));
-        let links = |is_watched: bool| {
-            let (submissions, reads) = (submissions.clone(), reads.clone());
-            let lookout = move |channels| {
-                is_watched.then(|| Lookout::new(channels, submissions.clone(), reads.clone()))
-            };
-            Ok::<_, Error>(Links::new(Channels::new(&network, chain.clone())?, &network, Box::new(lookout)))
-        };
-        let plain_links = links(options.only.is_none())?;
+        let (channels, bulk_channels) =
+            (Channels::new(&network, chain.clone())?, Channels::new(&network, chain.clone())?);
+        let (plain_links, healths) =
+            (Links::new(channels.clone(), &network), [submissions.clone(), reads.clone()]);
         let shared = Shared {
             id: network.genesis.id(),
             direct_links: plain_links.past_observers(),
             links: plain_links,
+            bulk_links: Links::new(bulk_channels.clone(), &network),
+            streams: Streams::new(channels, only.is_none(), healths.clone()),
             // Pulses would pass for a long message that is still arriving.
-            bulk_links: links(false)?,
+            bulk_streams: Streams::new(bulk_channels, false, healths),
             chain,
             home: committee.in_turn(rand::random()),
-            in_flight: Semaphore::new(IN_FLIGHT_MAX),
-            backlog: Backlog::new(),
-            pace: Pace::new(payments),
             standing: Standing::default(),
             looks: Arc::default(),
             latest: LatestReads::default(),
@@ -197,12 +179,10 @@ impl Client {
         Ok(client)
     }
 
-    /// A new client with the same network and options, which shares no connection with this one. The reads of each give
-    /// way to the payments of both.
+    /// A new client with the same network and options, which shares no connection with this one.
     pub fn separate(&self) -> Result<Self, Error> {
         let options = Options { only: self.only, timeout: self.shared.timeout };
-        let (chain, payments) = (Arc::new(Chain::new(self.network())), self.shared.pace.payments.clone());
-        Ok(Self::build(chain, payments, self.network().clone(), options)?.with_timeout(self.timeout))
+        Ok(Self::new(self.network().clone(), options)?.with_timeout(self.timeout))
     }
 
     /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.
@@ -339,6 +319,10 @@ impl Client {
         if self.is_bulk { &self.shared.bulk_links } else { &self.shared.links }.get(validator)
     }
 
+    pub(crate) fn streams(&self) -> &Arc<Streams> {
+        if self.is_bulk { &self.shared.bulk_streams } else { &self.shared.streams }
+    }
+
     pub(crate) fn health(&self, kind: Kind) -> &Arc<Health> {
         match kind {
             Kind::Read => &self.shared.reads,
@@ -371,7 +355,7 @@ impl Client {
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
-        let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
+        let plan = Plan { kind: Kind::Read, prefer, width: 1 };
         self.race(plan, |validator| ask(self.link(validator).clone()), Verdict::Done).await
     }
 }

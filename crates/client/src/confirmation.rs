@@ -26,11 +26,25 @@ impl Confirmation {
         inclusion: Inclusion,
         proved: impl IntoIterator<Item = &'a Arc<Sealed>>,
     ) -> Result<Self, Setback> {
+        Self::check_with(&mut PathMemo::default(), validator, inclusion, proved)
+    }
+
+    pub(crate) fn check_with<'a>(
+        paths: &mut PathMemo,
+        validator: ValidatorId,
+        inclusion: Inclusion,
+        proved: impl IntoIterator<Item = &'a Arc<Sealed>>,
+    ) -> Result<Self, Setback> {
         let height = inclusion.height;
         let sealed = proved.into_iter().find(|sealed| sealed.header().height == height);
         let sealed = sealed.ok_or(ProofError::WrongBlock { height })?.clone();
-        inclusion.check(&sealed.finality)?;
+        inclusion.check_with(paths, &sealed.finality)?;
         Ok(Self { validator, sealed, inclusion: Box::new(inclusion) })
+    }
+
+    pub(crate) fn if_for(self, content: &Content) -> Result<Self, Setback> {
+        let receipt = Some(self).filter(|receipt| receipt.is_for(content));
+        receipt.ok_or_else(|| Setback::lie("the receipt is that of another submission"))
     }
 
     /// Whether this is the receipt of `content`: of that very submission, or of an earlier one with the

@@ -27,8 +27,6 @@ const CALLS: usize = 4;
 const CALL_WAIT_MAX: Duration = Duration::from_secs(2);
 /// So many include some near ones, however large the network is.
 const SURVEYED_MAX: usize = 128;
-/// Each longer round trip lengthens the usual one by this much, since a route may change.
-const DRIFT: Duration = Duration::from_micros(100);
 
 pub(crate) struct Distances {
     /// Zero for a validator that has not answered the last survey.
@@ -58,13 +56,6 @@ impl Distances {
         self.round_trips_ns[validator.index()].store(nanos, Relaxed);
     }
 
-    /// By how much this `round_trip` exceeds the usual one, if that is known.
-    pub fn excess(&self, validator: ValidatorId, round_trip: Duration) -> Option<Duration> {
-        let usual = self.to(validator);
-        self.set(validator, Some(usual.map_or(round_trip, |usual| round_trip.min(usual + DRIFT))));
-        usual.map(|usual| round_trip.saturating_sub(usual))
-    }
-
     /// Starts a survey on the validators' `links` if one is due.
     pub fn count_request(self: &Arc<Self>, now: Instant, links: &Links) {
         if !self.requests.fetch_add(1, Relaxed).is_multiple_of(BUSY_REQUESTS) {
@@ -91,7 +82,7 @@ impl Distances {
 }
 
 /// The round trip of a call that costs the validator next to nothing.
-pub(crate) async fn time_call(api: &mut Api) -> Option<Duration> {
+async fn time_call(api: &mut Api) -> Option<Duration> {
     let request = HandoffsRequest { known_epoch: u64::MAX, ..HandoffsRequest::default() };
     let began = Instant::now();
     timeout(CALL_WAIT_MAX, api.get_handoffs(request)).await.ok()?.ok().map(|_| began.elapsed())

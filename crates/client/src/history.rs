@@ -138,7 +138,7 @@ impl Client {
         scope: Scope,
         lookup: &Lookup,
     ) -> Result<Confirmation, Error> {
-        let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1, queues: false };
+        let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1 };
         let client = self.for_bulk();
         let ask = |validator| receipt(client.link(validator).clone(), scope, lookup.clone());
         match self

@@ -68,7 +68,7 @@ impl Client {
             }
         };
         let mut words = Words::new(self.live_witnesses());
-        let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
+        let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses() };
         let runs: Vec<Range<u32>> = client.race(plan, ask, move |runs| words.hear(runs)).await?;
         Ok(runs.into_iter().flatten().map(AccountId).collect())
     }

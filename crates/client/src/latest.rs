@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::question::Call;
-use switchyard_api::{AccountsRequest, Cause, LatestBlock, checked_by_client};
+use switchyard_api::{AccountsRequest, Cause, LatestBlock, READ_PROOFS_MAX, checked_by_client};
 use switchyard_types::*;
 use tokio::time::Instant;
 
 use crate::accounts::{BULK_ACCOUNTS_MIN, check_proofs, claimed, require_seen};
 use crate::link::Link;
-use crate::pace::Load;
+use crate::race::Load;
 use crate::setback::{Setback, decode};
 use crate::sharing::Sharing;
 use crate::standing::Proved;
@@ -18,9 +18,11 @@ use crate::{Accounts, Client, Error, Proofs};
 
 #[derive(Default)]
 pub(crate) struct LatestReads {
-    proved: Sharing<AccountId, Latest>,
-    unproved: Sharing<AccountId, Claimed>,
-    recent: Sharing<AccountId, Claimed>,
+    /// Payments may wait for these, so they take no turns with a flood of balances.
+    headers: Sharing<AccountId, Latest>,
+    proved: Sharing<AccountId, Latest, READ_PROOFS_MAX>,
+    unproved: Sharing<AccountId, Claimed, READ_PROOFS_MAX>,
+    recent: Sharing<AccountId, Claimed, READ_PROOFS_MAX>,
 }
 
 /// One validator's word on the accounts that concurrent calls have asked for.
@@ -49,7 +51,7 @@ struct Latest {
 impl Client {
     /// A header that is as fresh as [`Self::latest_accounts`].
     pub async fn latest_header(&self) -> Result<Header, Error> {
-        Ok(self.shared.latest.proved.join(self, self.first, &[], request).await?.header.clone())
+        Ok(self.shared.latest.headers.join(self, self.first, &[], request).await?.header.clone())
     }
 
     /// An account's latest state, as [`Self::latest_accounts`] gives it. With [`Proofs::Skipped`] it takes the word of the
@@ -93,9 +95,12 @@ impl Client {
     /// Concurrent calls for a few accounts each share their requests.
     pub async fn latest_accounts(&self, ids: &[AccountId]) -> Result<Accounts, Error> {
         // The rare paths are boxed, so that each of many thousand waiting calls stays small.
+        let (reads, prefer) = (&self.shared.latest.proved, self.preferred_for(ids));
         let latest = match self.is_bulk || ids.len() >= BULK_ACCOUNTS_MIN {
-            true => Arc::new(Box::pin(request(self.clone(), ids.to_vec())).await?),
-            false => self.shared.latest.proved.join(self, self.preferred_for(ids), ids, request).await?,
+            true => {
+                Arc::new(Box::pin(reads.alone(self, prefer, |client| request(client, ids.to_vec()))).await?)
+            }
+            false => reads.join(self, prefer, ids, request).await?,
         };
         let height = latest.header.height;
         let Some(proved) = &latest.accounts else {
@@ -143,9 +148,9 @@ async fn request_word(client: Client, ids: Vec<AccountId>, may_lag: bool) -> Res
             Ok(Claimed { height: Height(reply.height), accounts: claimed(&ids, &reply)?, ids })
         }
     };
-    // Payments wait for what may lag, such as a currency.
+    // Payments wait for what may lag, such as a currency, so its copies are not rationed by their size.
     let load = Load { items: if may_lag { 0 } else { ids.len() }, takes_word: true };
-    client.for_accounts(ids.len()).read_paced(prefer, load, hear).await
+    client.for_accounts(ids.len()).read_many(prefer, load, hear).await
 }
 
 async fn request(client: Client, ids: Vec<AccountId>) -> Result<Latest, Error> {
@@ -154,7 +159,7 @@ async fn request(client: Client, ids: Vec<AccountId>) -> Result<Latest, Error> {
     loop {
         let (asking, floor) = (client.asking(), client.height_seen());
         let latest =
-            client.read_paced(prefer, load, |link| ask(client.clone(), link, ids.clone(), floor)).await;
+            client.read_many(prefer, load, |link| ask(client.clone(), link, ids.clone(), floor)).await;
         if !client.has_news(asking) {
             return latest;
         }

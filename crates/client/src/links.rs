@@ -10,21 +10,17 @@ use crate::carriers::Carriers;
 use crate::channel::{Api, Channels};
 use crate::link::Link;
 use crate::observers::Route;
-use crate::silence::Lookout;
-
-type MakeLookout = Box<dyn Fn(Arc<Channels>) -> Option<Lookout> + Send + Sync>;
 
 pub(crate) struct Links {
     channels: Arc<Channels>,
     carriers: Arc<Carriers>,
     /// The observers, if all reads go through them.
     through: Option<Arc<[Api]>>,
-    lookout: MakeLookout,
     made: Box<[OnceLock<Arc<Link>>]>,
 }
 
 impl Links {
-    pub fn new(channels: Arc<Channels>, network: &Network, lookout: MakeLookout) -> Self {
+    pub fn new(channels: Arc<Channels>, network: &Network) -> Self {
         let observers: Arc<[_]> = network.observer_numbers().map(|observer| channels.api(observer)).collect();
         Self {
             carriers: Carriers::new(channels.clone()).into(),
@@ -32,7 +28,6 @@ impl Links {
                 .filter(|observers| !network.reads_from_validators && !observers.is_empty()),
             made: (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect(),
             channels,
-            lookout,
         }
     }
 
@@ -42,7 +37,6 @@ impl Links {
             channels: self.channels.clone(),
             carriers: self.carriers.clone(),
             through: None,
-            lookout: Box::new(|_| None),
             made: self.made.iter().map(|_| OnceLock::new()).collect(),
         })
     }
@@ -54,9 +48,7 @@ impl Links {
                 Some(observers) => Route::Through(observers.clone()),
                 None => Route::Validator(self.carriers.clone()),
             };
-            let (channel, lookout) =
-                (self.channels.get(source).clone(), (self.lookout)(self.channels.clone()));
-            Link::new(source, channel, self.channels.chain.clone(), lookout, route).into()
+            Link::new(source, self.channels.get(source).clone(), self.channels.chain.clone(), route).into()
         })
     }
 

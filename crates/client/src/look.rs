@@ -95,10 +95,14 @@ impl Client {
         }
     }
 
+    pub(crate) fn is_covered_by_look(&self) -> bool {
+        self.only.is_some() || self.shared.looks.is_younger_than(COVER)
+    }
+
     /// Rule 1, for the answer to a call that `began` then.
     pub(crate) async fn await_look(&self, began: Instant) -> Result<(), Error> {
         let looks = &self.shared.looks;
-        if self.only.is_some() || looks.is_younger_than(COVER) {
+        if self.is_covered_by_look() {
             return Ok(());
         }
         let deadline = (began + self.timeout).max(Instant::now() + SILENCE_MAX);

@@ -258,7 +258,7 @@ impl Client {
             async move { link.witness(Call::GetMovementsDigest(request)).await }
         };
         let mut words = Words::new(self.live_witnesses());
-        let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
+        let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses() };
         self.race(plan, ask, move |digest| words.hear(digest)).await
     }
 }

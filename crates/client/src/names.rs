@@ -194,7 +194,7 @@ impl Client {
                 agreed => Verdict::Done(agreed),
             }
         };
-        let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
+        let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses() };
         let direct = self.shared.direct_links.as_ref().filter(|_| self.is_paying);
         let link = |validator| direct.map_or_else(|| self.link(validator), |links| links.get(validator));
         self.race(plan, |validator| ask(link(validator).clone(), request.clone()), judge).await

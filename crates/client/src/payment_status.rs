@@ -14,12 +14,11 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use switchyard_api::question::Call;
-use switchyard_api::{Cause, Finding, OutcomesReply, OutcomesRequest, checked_by_client};
+use switchyard_api::{Cause, Finding, OutcomesReply, OutcomesRequest, READ_OUTCOMES_MAX, checked_by_client};
 use switchyard_types::*;
 
 use crate::link::Link;
-use crate::pace::Load;
-use crate::race::{Kind, Plan, Verdict};
+use crate::race::{Kind, Load, Plan, Verdict};
 use crate::setback::{Setback, decode, undecodable};
 use crate::sharing::Sharing;
 use crate::{Client, Error, Proofs};
@@ -58,8 +57,8 @@ type Statuses = Vec<Option<PaymentStatus>>;
 
 #[derive(Default)]
 pub(crate) struct StatusReads {
-    unproved: Sharing<Query, Found>,
-    proved: Sharing<Query, Found>,
+    unproved: Sharing<Query, Found, READ_OUTCOMES_MAX>,
+    proved: Sharing<Query, Found, READ_OUTCOMES_MAX>,
     witnessed: Sharing<Query, Found>,
 }
 
@@ -188,7 +187,7 @@ async fn request_word(client: Client, queries: Vec<Query>) -> Result<Found, Erro
     loop {
         let asking = client.asking();
         let (statuses, is_trusted) =
-            client.read_paced(prefer, Load { items: queries.len(), takes_word: true }, ask).await?;
+            client.read_many(prefer, Load { items: queries.len(), takes_word: true }, ask).await?;
         if is_trusted || client.words_stand(asking).await? {
             return Ok(Found { queries, statuses });
         }
@@ -198,7 +197,7 @@ async fn request_word(client: Client, queries: Vec<Query>) -> Result<Found, Erro
 async fn request_proofs(client: Client, queries: Vec<Query>) -> Result<Found, Error> {
     let (client, prefer, queries) = prepare(&client, queries);
     let load = Load { items: queries.len(), takes_word: false };
-    let read = || client.read_paced(prefer, load, |link| ask_for_proofs(link, queries.clone()));
+    let read = || client.read_many(prefer, load, |link| ask_for_proofs(link, queries.clone()));
     let statuses = client.standing(prefer, read).await?;
     Ok(Found { queries, statuses })
 }
@@ -228,7 +227,7 @@ async fn request_witnesses(client: Client, queries: Vec<Query>) -> Result<Found,
             let missing = witnesses.needed().saturating_sub(answers);
             if missing == 0 { Verdict::Done(std::mem::take(&mut agreed)) } else { Verdict::Needs(missing) }
         };
-        client.race(Plan { kind: Kind::Read, prefer, width, queues: false }, ask, judge)
+        client.race(Plan { kind: Kind::Read, prefer, width }, ask, judge)
     };
     let statuses = client.standing(prefer, race).await?;
     Ok(Found { queries, statuses })

@@ -171,7 +171,7 @@ impl Client {
 }
 
 async fn request_proof(client: Client, prefer: Option<ValidatorId>) -> Result<Proved, Error> {
-    let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
+    let plan = Plan { kind: Kind::Read, prefer, width: 1 };
     let ask = |validator| check_proof(client.link(validator).clone());
     let proved = client.beside_look(client.run_race(plan, None, ask, Verdict::Done)).await;
     proved.inspect(|proved| client.shared.standing.note(*proved))

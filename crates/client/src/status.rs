@@ -172,7 +172,7 @@ impl Client {
     pub async fn connect(&self) -> usize {
         let hasty = &self.with_timeout(CONNECT_WAIT_MAX);
         let connect =
-            |validator| async move { hasty.status(validator).await.map(|_| self.link(validator).open()) };
+            |validator| async move { hasty.status(validator).await.map(|_| self.streams().open(validator)) };
         let (answers, ()) = tokio::join!(join_all(self.validators().map(connect)), hasty.learn_generation());
         answers.iter().flatten().count()
     }
@@ -226,7 +226,7 @@ impl Client {
             true => words.hear(true),
             false => Verdict::Done(false),
         };
-        let (plan, hasty) = (Plan { kind: Kind::Read, prefer: None, width: 1, queues: false }, self.hasty());
+        let (plan, hasty) = (Plan { kind: Kind::Read, prefer: None, width: 1 }, self.hasty());
         match hasty
             .run_race(plan, None, |validator| overview(self.link(validator).clone(), network), judge)
             .await

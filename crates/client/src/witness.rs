@@ -44,7 +44,7 @@ impl Client {
                     words.hear(word)
                 }
             };
-            let plan = Plan { kind: Kind::Read, prefer: None, width: 1, queues: false };
+            let plan = Plan { kind: Kind::Read, prefer: None, width: 1 };
             let ask = |source| {
                 let link = self.link(source);
                 let (seated, answer) = (link.require_validator(), ask(self.clone(), link.clone(), floor));

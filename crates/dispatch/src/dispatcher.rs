@@ -204,6 +204,8 @@ impl<T, A> Dispatcher<T, A> {
             self.reviews.insert((next, id));
         } else {
             let waits_for = open.sent_as.map(|(validator, _)| validator);
+            let waits_for =
+                waits_for.or(self.routes.get(&open.route).map(|its| its.target)).unwrap_or(open.route.home);
             let refusal = open.refusal.take().map(|boxed| *boxed);
             self.end(id, End::TimedOut { waits_for, refusal });
         }

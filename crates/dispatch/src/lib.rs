@@ -97,7 +97,7 @@ pub enum End<A> {
     /// The stream has closed on what was sent once, or no validator is left that takes this client's submissions.
     Closed(ValidatorId),
     /// It `waits_for` that validator. The `refusal` is the last that it has had.
-    TimedOut { waits_for: Option<ValidatorId>, refusal: Option<(ValidatorId, A)> },
+    TimedOut { waits_for: ValidatorId, refusal: Option<(ValidatorId, A)> },
     /// See [`Dispatcher::recall`].
     Recalled,
 }
@@ -143,5 +143,21 @@ impl Sent {
             ("tests", tests),
             ("probes", probes),
         ]
+    }
+}
+
+impl std::ops::Add for Sent {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            first: self.first + other.first,
+            refused: self.refused + other.refused,
+            closed: self.closed + other.closed,
+            silent: self.silent + other.silent,
+            passed_over: self.passed_over + other.passed_over,
+            tests: self.tests + other.tests,
+            probes: self.probes + other.probes,
+        }
     }
 }

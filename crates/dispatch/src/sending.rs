@@ -104,10 +104,16 @@ impl<T, A> Dispatcher<T, A> {
             && (!peer.stream.offers.is_empty()
                 || peer.has_room(now) && (!peer.stream.spares.is_empty() || is_awaited()))
         {
-            peer.stream.is_sending = true;
-            peer.stream.opened_at.get_or_insert(now);
-            self.effects.push_back(Effect::Send(validator));
+            self.connect(now, validator);
         }
+    }
+
+    /// Has the stream to `validator` opened, even if nothing waits for it yet.
+    pub fn connect(&mut self, now: Duration, validator: ValidatorId) {
+        let stream = &mut self.peer(validator).stream;
+        stream.is_sending = true;
+        stream.opened_at.get_or_insert(now);
+        self.effects.push_back(Effect::Send(validator));
     }
 
     pub(crate) fn send_spare(&mut self, now: Duration, validator: ValidatorId, id: Id, purpose: Purpose) {

@@ -9,7 +9,7 @@ use switchyard_types::ValidatorId;
 use crate::{Id, Signs};
 
 /// What a stream may carry before its validator has said anything.
-pub const FIRST_CREDIT_BYTES: u64 = 256 << 10;
+pub const FIRST_CREDIT_BYTES: u64 = 64 << 10;
 /// What may be unanswered at a validator that gives no credit.
 pub const UNCREDITED_WINDOW_BYTES: usize = 4 << 20;
 /// A copy whose submission has ended is remembered for this long after it was sent, since its answer still says something of

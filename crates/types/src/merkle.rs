@@ -97,19 +97,50 @@ impl MerkleTree {
     }
 
     /// The root to which `path` leads from `leaf`, if it has the right length for that place.
-    pub fn root_from(leaf: Digest, mut position: u32, mut leaves: u32, path: &[Digest]) -> Option<Digest> {
-        if position >= leaves {
-            return None;
-        }
-        let (mut node, mut path) = (leaf, path.iter());
-        while leaves > 1 {
-            if position % 2 == 1 {
-                node = parent(path.next()?, &node);
-            } else if position + 1 < leaves {
-                node = parent(&node, path.next()?);
-            }
-            (position, leaves) = (position / 2, leaves.div_ceil(2));
-        }
-        path.next().is_none().then_some(node)
+    pub fn root_from(leaf: Digest, position: u32, leaves: u32, path: &[Digest]) -> Option<Digest> {
+        climb(leaf, position, leaves, path, |_, left, right| parent(left, right))
     }
+}
+
+/// The nodes of the last path that was climbed, by level. Neighbours in a tree share most of theirs, so a block's receipts take
+/// about two hashes each if they are checked in order.
+#[derive(Default)]
+pub struct PathMemo(Vec<Option<([Digest; 2], Digest)>>);
+
+impl PathMemo {
+    /// As [`MerkleTree::root_from`].
+    pub fn root_from(&mut self, leaf: Digest, position: u32, leaves: u32, path: &[Digest]) -> Option<Digest> {
+        climb(leaf, position, leaves, path, |level, left, right| {
+            if level >= self.0.len() {
+                self.0.resize(level + 1, None);
+            }
+            match self.0[level] {
+                Some((children, known)) if children == [*left, *right] => known,
+                _ => self.0[level].insert(([*left, *right], parent(left, right))).1,
+            }
+        })
+    }
+}
+
+/// `parent` is also told the level of the two nodes.
+fn climb(
+    leaf: Digest,
+    mut position: u32,
+    mut leaves: u32,
+    path: &[Digest],
+    mut parent: impl FnMut(usize, &Digest, &Digest) -> Digest,
+) -> Option<Digest> {
+    if position >= leaves {
+        return None;
+    }
+    let (mut node, mut path, mut level) = (leaf, path.iter(), 0);
+    while leaves > 1 {
+        if position % 2 == 1 {
+            node = parent(level, path.next()?, &node);
+        } else if position + 1 < leaves {
+            node = parent(level, &node, path.next()?);
+        }
+        (position, leaves, level) = (position / 2, leaves.div_ceil(2), level + 1);
+    }
+    path.next().is_none().then_some(node)
 }

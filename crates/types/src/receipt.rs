@@ -105,6 +105,13 @@ impl Inclusion {
         let Self { height, position, entry, path } = self;
         check_leaf(finality, *height, entry.submission.content.id, entry.hash(), *position, path)
     }
+
+    /// The same, for one of many.
+    pub fn check_with(&self, paths: &mut PathMemo, finality: &Verified<Finality>) -> Result<(), ProofError> {
+        let Self { height, position, entry, path } = self;
+        let root = |leaves| paths.root_from(entry.hash(), *position, leaves, path);
+        check_root(finality, *height, entry.submission.content.id, root)
+    }
 }
 
 /// Checks that the block at `height` holds the `leaf` of the submission with this `id`.
@@ -116,13 +123,20 @@ pub(crate) fn check_leaf(
     position: u32,
     path: &[Digest],
 ) -> Result<(), ProofError> {
-    let root = |header: &Header| MerkleTree::root_from(leaf, position, header.entries, path);
+    check_root(finality, height, id, |leaves| MerkleTree::root_from(leaf, position, leaves, path))
+}
+
+/// `root` gives the root to which a path leads in a tree of so many leaves.
+fn check_root(
+    finality: &Verified<Finality>,
+    height: Height,
+    id: SubmissionId,
+    root: impl FnOnce(u32) -> Option<Digest>,
+) -> Result<(), ProofError> {
     // Keys that have retired can then vouch for no later submission, even in a block of their own time.
     let is_timely = |header: &Header| id.time() <= header.time + ID_EARLY_MAX;
-    match finality.header(height) {
-        Some(header) if root(header) == Some(header.entries_root) && is_timely(header) => Ok(()),
-        _ => Err(ProofError::NotIncluded { height }),
-    }
+    let holds_it = |header: &Header| root(header.entries) == Some(header.entries_root) && is_timely(header);
+    finality.header(height).is_some_and(holds_it).then_some(()).ok_or(ProofError::NotIncluded { height })
 }
 
 /// All that it takes, beside the genesis or a checkpoint, to prove a submission's outcomes final.

@@ -1,5 +1,5 @@
 //! Which validators serve this client well, how long an answer normally takes, and how much extra
-//! traffic the client may cause. Reads and submissions each keep their own.
+//! traffic the client may cause. The races for reads and for submissions each keep their own.
 
 mod choice;
 
@@ -13,7 +13,6 @@ use switchyard_types::ValidatorId;
 use switchyard_types::limits::VALIDATORS_MAX;
 use tokio::time::Instant;
 
-use self::choice::StandIn;
 pub(crate) use self::choice::Want;
 use crate::distances::Distances;
 use crate::members::Seats;
@@ -71,7 +70,6 @@ struct Standing {
     overdue_ns: AtomicU64,
     tried_ns: AtomicU64,
     suspicion: Mutex<Option<Suspicion>>,
-    stand_in: Mutex<Option<StandIn>>,
 }
 
 struct Suspicion {
@@ -153,26 +151,13 @@ impl Health {
         self.standings[validator.index()].heard_ns.store(self.clock_ns(Instant::now()), Relaxed);
     }
 
-    /// How many validators have answered a request that was sent after `time`.
-    pub fn count_beyond(&self, time: Instant) -> usize {
-        let time_ns = self.clock_ns(time);
-        self.seats
-            .get()
-            .validators()
-            .filter(|one| self.standings[one.index()].reached_ns.load(Relaxed) > time_ns)
-            .count()
-    }
-
-    /// Whether it has answered since `lately`, and nothing newer than a request that was `sent` then. So it has a queue.
-    pub fn is_on_its_way(&self, validator: ValidatorId, sent: Instant, lately: Instant) -> bool {
-        let Standing { heard_ns, reached_ns, .. } = &self.standings[validator.index()];
-        heard_ns.load(Relaxed) > self.clock_ns(lately)
-            && reached_ns.load(Relaxed) < self.clock_ns(sent + OVERTAKING_MARGIN)
-    }
-
     /// `silent` had stopped by the time `silent_by`, and the `living` have been heard just now.
     pub fn replace(&self, silent: ValidatorId, silent_by: Instant, living: &[ValidatorId]) {
-        living.iter().for_each(|&validator| self.record_sign_of_life(validator));
+        for &validator in living {
+            // They are suspects only if all others are.
+            self.pardon(validator);
+            self.record_sign_of_life(validator);
+        }
         self.silence_ns.fetch_max(self.clock_ns(silent_by), Relaxed);
         self.suspect(silent);
     }
@@ -189,7 +174,6 @@ impl Health {
             let relapses = recent.map_or(0, |last| RELAPSES_MAX.min(last.relapses + 1));
             *suspicion = Some(Suspicion { since: now, relapses, probed_at: now, probes_passed: 0 });
             drop(suspicion);
-            *standing.stand_in.lock() = None;
             self.forget_old_suspicions(now);
         }
     }
@@ -304,22 +288,6 @@ mod tests {
 
     fn among_four(assumed_wait: Duration) -> Health {
         Health::new(Committee::new(4).into(), Distances::new(), assumed_wait)
-    }
-
-    #[test]
-    fn a_validator_with_a_queue_is_on_its_way_but_not_one_that_is_quiet_or_answers_later_requests() {
-        let seconds = Duration::from_secs;
-        let mut health = among_four(PATIENCE_MIN);
-        health.began -= seconds(20);
-        let (sent, lately) = (Instant::now() - seconds(10), Instant::now() - seconds(1));
-        let [quiet, queued, skipping] = [0, 1, 2].map(ValidatorId);
-        health.record_answer(queued, seconds(15));
-        health.record_answer(skipping, seconds(2));
-        assert_eq!(health.count_beyond(sent), 1);
-        assert_eq!(
-            [quiet, queued, skipping].map(|its| health.is_on_its_way(its, sent, lately)),
-            [false, true, false]
-        );
     }
 
     #[test]

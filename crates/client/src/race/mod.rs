@@ -1,32 +1,27 @@
-//! Puts one request to as many validators as it takes, and to no more.
+//! Puts one request to as many validators as it takes, and to no more. That is a read, a part of a file, or a submission whose
+//! answer only witnesses can bear out. All other submissions go through the [dispatcher](switchyard_dispatch).
 //!
-//! 1. The first attempt goes to the preferred validator, unless that is a suspect. All the submissions that a validator does
-//!    not take go to its one stand-in. Reads spread over the near validators, since a stand-in must prove its answers.
-//! 2. A validator that is down, [silent](crate::silence), behind or lying becomes a suspect, and another is asked at once.
+//! 1. The first attempt goes to the preferred validator, unless that is a suspect. Its requests then spread over the near
+//!    validators, since a stand-in must prove its answers.
+//! 2. A validator that is down, silent, behind or lying becomes a suspect, and another is asked at once.
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
-//!    oldest requests get those first. Once the stand-in has said `busy` too, it chooses among the sound validators by chance.
+//!    oldest requests get those first. It then chooses among the sound validators by chance.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
-//!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies. A validator
-//!    that is working through this client's older requests has a queue. Even if it is a suspect, copies of what is in that
-//!    queue need tokens, and there are none while other submissions wait for a place.
-//! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
-//!    that wait on it do not wait out their patience. So does one that leaves a submission lying while more validators
-//!    than can lie answer later ones.
-//! 6. A suspect gets an occasional copy that nobody waits for. Prompt answers clear it. Another validator gets one too,
-//!    and a stand-in that is clearly slower than that one is replaced.
+//!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
+//! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect.
+//! 6. A suspect gets an occasional copy that nobody waits for. Prompt answers clear it.
 //! 7. A refusal stands only when more validators sign it than can lie, in a generation that stands. A receipt outranks `used`, so
 //!    that stands only once the others have been asked too. `pruned` stands only once all have answered.
-//! 8. A submission needs a [place](crate::backlog) to be sent, and a new one after `busy`.
-//! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
+//! 8. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
 //!    timeout unless it is a single payment, or [no quorum is live](crate::overtime). A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
-//! 10. Reads of balances and statuses keep to a [pace](crate::pace). If they are heavy, a validator that has been overdue must
-//!     now and then race another from the start, so one that lags is left by rule 5. They return as soon as it is well.
+//! 9. If reads of balances and statuses are [heavy](many), a validator that has been overdue must now and then race another from
+//!    the start, so one that lags is left by rule 5. They return as soon as it is well.
 
 mod attempt;
 mod last_call;
+mod many;
 mod observers;
-mod paced;
 mod tally;
 
 use std::pin::pin;
@@ -35,28 +30,21 @@ use std::time::Duration;
 
 use switchyard_api::Cause;
 use switchyard_types::{ValidatorId, ValidatorSet};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use self::attempt::{Attempt, Attempts, run_unwatched};
-use self::tally::{Tally, rests_on_chain};
-pub(crate) use self::tally::{is_final, is_for_now};
+pub(crate) use self::many::Load;
+use self::tally::rests_on_chain;
+pub(crate) use self::tally::{Tally, is_final, is_for_now};
 use crate::absent::Dispensable;
-use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
 use crate::line::{self, Copies, TRICKLE_MAX};
 use crate::overtime::{REVIEW_INTERVAL, first_review};
-use crate::pace::{Load, busy};
 use crate::setback::Setback;
 use crate::{Client, Error};
 
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// Of the patience, which is twice the normal wait, so that few requests wake for it.
-const LOOK_SHARE: f64 = 0.625;
-/// A stall stretches the patience just when validators are being exposed.
-const LOOK_MAX: Duration = Duration::from_millis(750);
-/// An honest validator refuses what would queue for longer.
-const QUEUE_MAX: Duration = Duration::from_secs(2);
 /// Only an attempt that has started earlier can be overtaken.
 const TRIAL_HEAD_START: Duration = Duration::from_nanos(1);
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
@@ -77,8 +65,6 @@ pub(crate) struct Plan {
     pub prefer: Option<ValidatorId>,
     /// How many validators to ask from the start.
     pub width: usize,
-    /// Whether rule 8 applies.
-    pub queues: bool,
 }
 
 pub(crate) enum Verdict<T> {
@@ -157,22 +143,8 @@ impl Client {
     {
         let mut race = Race::new(self, &plan, load, ask);
         let mut deadline = race.began + self.timeout;
-        // One that is first sent just before its timeout would end as unknown, where it can still end as unsent.
-        let last_start = deadline - (self.timeout / 4).min(2 * QUEUE_MAX);
-        if race.queues && !race.take_place(last_start).await {
-            let detail = "busy: this client's older submissions still wait for the network".into();
-            return Err(Error::Unavailable { detail });
-        }
-        if let Some(load) = load
-            && timeout_at(deadline, self.shared.pace.await_turn(load.cost(true))).await != Ok(true)
-        {
-            return Err(busy());
-        }
         race.start(&plan);
         loop {
-            if race.queues && race.place.is_none() && !race.take_place(deadline).await {
-                break;
-            }
             let wake_at = race.wake_at(deadline);
             tokio::select! {
                 biased;
@@ -245,18 +217,11 @@ struct Race<'a, T, A> {
     retry_at: Option<Instant>,
     hedges: u32,
     hedge_at: Instant,
-    /// When to see whether the newest validator has become a suspect since it was asked.
-    look_at: Option<Instant>,
     /// When to ask for the proof that allows overtime, which must come before the timeout ends.
     review_at: Option<Instant>,
-    /// The last look found that others had passed the newest attempt.
-    is_passed: bool,
     has_stalled: bool,
     tally: Tally,
-    /// Whether rule 8 applies.
-    queues: bool,
-    place: Option<Place<'a>>,
-    /// Rule 10.
+    /// Rule 9.
     load: Option<Load>,
 }
 
@@ -287,28 +252,11 @@ where
             retry_at: None,
             hedges: 0,
             hedge_at: began,
-            look_at: None,
             review_at: (kind == Kind::Read || client.is_bulk).then(|| began + first_review(client.timeout)),
-            is_passed: false,
             has_stalled: false,
             tally: Tally::new(client),
-            // One validator's outage must not hold up what can go to others.
-            queues: plan.queues && client.only.is_none(),
-            place: None,
             load,
         }
-    }
-
-    /// Rule 8. False if none is free before the `deadline`.
-    async fn take_place(&mut self, deadline: Instant) -> bool {
-        if self.client.shared.backlog.is_full() {
-            self.client.shared.pace.payments.note_hold_up();
-        }
-        self.place =
-            timeout_at(deadline, self.client.shared.backlog.place(self.began, self.asked.is_empty()))
-                .await
-                .ok();
-        self.place.is_some()
     }
 
     /// Rules 1 and 6.
@@ -324,7 +272,7 @@ where
         self.launch(first, now);
         let is_eager = self.is_heavy() && self.load.is_some_and(|load| load.takes_word);
         if first != preferred && self.health.take_probe(preferred, now, is_eager) {
-            self.probe(preferred, first);
+            self.probe(preferred);
         }
         if self.is_heavy() && observer.is_none() && self.health.take_trial(first, now) {
             self.pick()
@@ -338,39 +286,20 @@ where
     }
 
     /// Rule 6.
-    fn probe(&mut self, suspect: ValidatorId, stand_in: ValidatorId) {
+    fn probe(&mut self, suspect: ValidatorId) {
         let (health, patience, is_read) =
             (self.health.clone(), self.health.patience(), self.kind == Kind::Read);
         let needed = if is_read && !self.is_heavy() { 1 } else { PROBES_FOR_LOAD };
         let end = move |wait: Option<_>| health.record_probe(suspect, wait.is_some(), needed);
         run_unwatched((self.ask)(suspect), patience, end);
         self.tally.sent = true;
-        if !is_read && let Some(rival) = self.health.rival_of(stand_in) {
-            let health = self.health.clone();
-            let review = move |wait| health.review_stand_in(suspect, rival, wait, Instant::now());
-            run_unwatched((self.ask)(rival), patience, |wait| wait.into_iter().for_each(review));
-        }
     }
 
     fn pick(&self) -> Option<ValidatorId> {
         match self.client.only {
             Some(only) => Some(only).filter(|only| !self.asked.contains(*only)),
-            None => self
-                .stand_in()
-                .or_else(|| self.observer_or(|| self.health.pick(&self.asked, self.want, Instant::now()))),
+            None => self.observer_or(|| self.health.pick(&self.asked, self.want, Instant::now())),
         }
-    }
-
-    /// Rule 1. What a stand-in turns away goes to its own stand-in. A copy beside an attempt that may yet succeed is meant
-    /// to find a better validator, so it goes to any good one.
-    fn stand_in(&self) -> Option<ValidatorId> {
-        if self.kind == Kind::Read || (self.owed == 0 && !self.waits_on_suspects()) {
-            return None;
-        }
-        let next = |absent: &ValidatorId| self.health.stand_in_for(*absent, Instant::now());
-        let first = next(&self.preferred)?;
-        let is_passed_on = self.asked.contains(first) && !self.asked.contains(self.preferred);
-        if is_passed_on { next(&first) } else { Some(first) }.filter(|one| !self.asked.contains(*one))
     }
 
     /// Like `pick`, but a submission starts another round when all have been asked. While only suspects are
@@ -387,14 +316,10 @@ where
     fn launch(&mut self, validator: ValidatorId, now: Instant) {
         self.asked.insert(validator);
         self.note_turn(validator);
-        self.charge(validator);
         self.health.record_request(validator, now);
         self.owed = self.owed.saturating_sub(1);
         self.hedge_at = now + self.health.patience() * (1 << self.hedges.saturating_sub(2).min(3));
         let attempt = Attempt { validator, started: now, at_suspect: self.health.is_suspected(validator) };
-        let look_at = now + self.health.patience().mul_f64(LOOK_SHARE).min(LOOK_MAX);
-        self.look_at = Some(look_at).filter(|_| self.kind == Kind::Submit && !attempt.at_suspect);
-        self.is_passed = false;
         if self.client.is_bulk && self.kind == Kind::Read {
             self.copies.add(&self.client.link(validator).line);
         }
@@ -406,8 +331,8 @@ where
         self.owed = self.owed.max(attempts.saturating_sub(self.running.len()));
         while self.owed > 0 {
             match self.pick().filter(|next| self.kind == Kind::Read || !self.health.is_suspected(*next)) {
-                Some(next) if !self.is_held() => self.launch(next, Instant::now()),
-                _ => return self.pause(),
+                Some(next) => self.launch(next, Instant::now()),
+                None => return self.pause(),
             }
         }
     }
@@ -443,12 +368,6 @@ where
                 if self.client.is_observer(validator) {
                     self.rebuffed.insert(validator);
                 }
-                // The others are this submission's own trouble, for which nothing else should wait.
-                if cause != Some(Cause::Busy) {
-                    (self.queues, self.place) = (false, None);
-                } else if let Some(place) = self.place.take_if(|_| self.running.is_empty()) {
-                    place.withdraw();
-                }
                 self.health.record_rebuff(validator, started.elapsed());
                 self.want = Want::Room;
                 self.pause();
@@ -469,19 +388,16 @@ where
         Ok(())
     }
 
-    /// In a stall there may be 200,000 requests, so one with nothing running must not wake for a hedge.
+    /// In a stall there may be very many requests, so one with nothing running must not wake for a hedge.
     fn wake_at(&self, deadline: Instant) -> Instant {
-        let hedge_at = self.look_at.into_iter().chain([self.hedge_at]).filter(|_| !self.running.is_empty());
+        let hedge_at = Some(self.hedge_at).filter(|_| !self.running.is_empty());
         self.retry_at.into_iter().chain(self.review_at).chain(hedge_at).fold(deadline, Instant::min)
     }
 
     /// A timer that was `due` long ago shows that this process has not run, so the answers may lie unread.
     fn allow_for_stall(&mut self, due: Instant, now: Instant) {
-        if now - due > OVERTAKING_MARGIN && self.kind == Kind::Submit {
-            self.client.shared.pace.payments.note_hold_up();
-        }
         if now - due > OVERTAKING_MARGIN && !std::mem::replace(&mut self.has_stalled, true) {
-            (self.hedge_at, self.look_at) = (now + self.health.patience().min(now - due), None);
+            self.hedge_at = now + self.health.patience().min(now - due);
         }
     }
 
@@ -495,11 +411,7 @@ where
         {
             self.review_at = (self.arriving_until() > now).then(|| now + REVIEW_INTERVAL);
         }
-        let looks = self.look_at.take_if(|look_at| *look_at <= now).is_some();
-        if looks && !self.client.is_bulk {
-            self.compare_with_others(now);
-        }
-        if self.hedge_at <= now || (looks && self.waits_on_suspects()) {
+        if self.hedge_at <= now {
             if self.kind == Kind::Read && self.pick().is_none() && self.only_the_silent_remain(now) {
                 return false;
             }
@@ -508,31 +420,11 @@ where
         true
     }
 
-    /// Rule 5. It takes two looks, since after a stall the others may only just have answered.
-    fn compare_with_others(&mut self, now: Instant) {
-        let Some(Attempt { validator, started, .. }) = self.running.iter().last() else { return };
-        let liars_max = self.client.committee().liars_max();
-        let is_passed = self.health.count_beyond(started + OVERTAKING_MARGIN) > liars_max
-            && !self.health.is_on_its_way(validator, started, now - OVERTAKING_MARGIN);
-        if std::mem::replace(&mut self.is_passed, is_passed) && is_passed {
-            self.health.suspect(validator);
-        } else if is_passed || (now < self.hedge_at && self.health.count_beyond(started) > liars_max) {
-            self.look_at = Some(now + OVERTAKING_MARGIN);
-        }
-    }
-
-    /// Rule 4.
-    fn is_queued(&self, Attempt { validator, started, .. }: Attempt, now: Instant) -> bool {
-        self.kind == Kind::Submit
-            && now - started < QUEUE_MAX
-            && self.health.is_on_its_way(validator, started, now - self.health.patience() / 4)
-    }
-
     fn waits_on_suspects(&self) -> bool {
         self.running.validators().all(|validator| self.health.is_suspected(validator))
     }
 
-    /// Rule 9. It takes an attempt that started within the timeout, or they could take turns for ever.
+    /// Rule 8. It takes an attempt that started within the timeout, or they could take turns for ever.
     fn arriving_until(&self) -> Instant {
         let may_wait = (self.kind == Kind::Read || self.client.is_bulk) && !self.tally.is_too_early();
         let in_time = |attempt: &Attempt| may_wait && attempt.started < self.began + self.client.timeout;
@@ -571,7 +463,7 @@ where
     /// Rule 3.
     fn retry(&mut self, now: Instant) {
         while self.owed > 0 {
-            let may_retry = !self.is_held() && self.health.take_retry(now, self.began);
+            let may_retry = self.health.take_retry(now, self.began);
             match may_retry.then(|| self.pick_again()).flatten() {
                 Some(next) => self.launch(next, now),
                 None => return self.pause(),
@@ -582,11 +474,7 @@ where
     /// Rule 4. Each overdue attempt gets one companion, so a run of frozen validators is soon passed.
     fn hedge(&mut self, now: Instant) {
         self.hedge_at = now + HEDGE_RECHECK_MIN.max((now - self.began) / 8);
-        let is_queued = self.running.iter().any(|attempt| self.is_queued(attempt, now));
-        if is_queued && self.client.shared.backlog.is_full() {
-            return;
-        }
-        let on_suspects = self.waits_on_suspects() && !is_queued;
+        let on_suspects = self.waits_on_suspects();
         // Tens of thousands may be overdue at once, so those that get no copy must cost little.
         if !on_suspects && !self.health.has_hedge(now) {
             return;
@@ -599,7 +487,7 @@ where
         for _ in 0..overdue {
             let Some(next) = self.pick_again() else { break };
             let is_free = on_suspects && !self.health.is_suspected(next);
-            if self.is_held() || !(is_free || self.health.take_hedge(now, self.hedge_weight())) {
+            if !(is_free || self.health.take_hedge(now, self.hedge_weight())) {
                 break;
             }
             self.launch(next, now);
@@ -616,30 +504,5 @@ where
             .for_each(|validator| self.health.suspect(validator));
         self.running.blame_overtaken(winner, self.health);
         result
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
-    use switchyard_types::*;
-
-    use super::*;
-    use crate::{Addresses, Network, Options, now};
-
-    #[tokio::test(start_paused = true)]
-    async fn a_submission_whose_turn_comes_too_late_for_an_answer_is_not_sent() {
-        let genesis =
-            TestNetwork::new(1, 8, 1).genesis(Committee::new(4), "pbft", FaultModel::Byzantine, now());
-        let unused = Addresses { peer: String::new(), api: "127.0.0.1:0".into(), http: String::new() };
-        let client = Client::new(Network::new(genesis, vec![unused; 4]), Options::default()).unwrap();
-        let place = || client.shared.backlog.place(Instant::now(), false).now_or_never();
-        let mut places = Vec::from_iter(std::iter::from_fn(place).take(30_000));
-        places.pop().unwrap().withdraw();
-        let plan = Plan { kind: Kind::Submit, prefer: None, width: 1, queues: true };
-        let ask = |_| tokio::time::sleep(Duration::from_secs(1)).map(Ok);
-        let free = tokio::time::sleep(client.timeout - Duration::from_millis(10)).map(|()| drop(places));
-        let (end, ()) = tokio::join!(client.run_race(plan, None, ask, Verdict::Done), free);
-        assert!(matches!(end, Err(Error::Unavailable { .. })), "{end:?}");
     }
 }

@@ -9,7 +9,7 @@ use crate::members::witnesses_among;
 use crate::setback::Setback;
 use crate::{Client, Error};
 
-pub(super) struct Tally {
+pub(crate) struct Tally {
     /// One more than can lie.
     witnesses: usize,
     committee: Committee,
@@ -78,6 +78,11 @@ impl Tally {
             answered: ValidatorSet::default(),
             unheard_observers: ValidatorSet::default(),
         }
+    }
+
+    /// For `setbacks` that have not settled the matter.
+    pub fn of(client: &Client, setbacks: Vec<(ValidatorId, Setback)>) -> Self {
+        Self { setbacks, ..Self::new(client) }
     }
 
     /// Fails once a refusal stands. For one that does not yet, returns how many validators to ask next:
@@ -226,13 +231,19 @@ impl Tally {
         })
     }
 
-    /// `silent` is a validator whose answer is still outstanding.
-    pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
-        let name = |source| self.name(source);
-        let describe = |(source, setback): &(ValidatorId, Setback)| format!("{} {setback}", name(*source));
-        let spoken =
-            self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));
-        let mut detail = spoken
+    fn last_spoken(&self) -> Option<&(ValidatorId, Setback)> {
+        self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }))
+    }
+
+    fn quote(&self, (source, setback): &(ValidatorId, Setback)) -> String {
+        format!("{} {setback}", self.name(*source))
+    }
+
+    /// Why there is no answer. `silent` is a validator whose own is still outstanding.
+    pub fn describe(&self, silent: Option<ValidatorId>) -> String {
+        let (name, describe) = (|source| self.name(source), |setback| self.quote(setback));
+        let mut detail = self
+            .last_spoken()
             .map(describe)
             .or(silent.map(|source| format!("{} has not answered", name(source))))
             .or_else(|| self.typical_failure().map(describe))
@@ -247,8 +258,16 @@ impl Tally {
         if self.was_arriving {
             detail += "; long answers need a line of at least 1 Mbit/s, so check this client's";
         }
+        detail
+    }
+
+    pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
+        let (detail, describe) = (self.describe(silent), |setback| self.quote(setback));
         if kind == Kind::Submit {
-            let last = spoken.and_then(|(_, setback)| setback.cause()).filter(|cause| !is_for_now(*cause));
+            let last = self
+                .last_spoken()
+                .and_then(|(_, setback)| setback.cause())
+                .filter(|cause| !is_for_now(*cause));
             let left = self.sent || silent.is_some();
             return if left { Error::Unknown { last, detail } } else { Error::Unavailable { detail } };
         }

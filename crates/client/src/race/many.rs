@@ -1,4 +1,4 @@
-//! The part of a race that keeps to the client's [pace](crate::pace).
+//! The part of a race for reads of balances and statuses, which may come in floods.
 
 use std::sync::Arc;
 
@@ -6,16 +6,23 @@ use switchyard_types::ValidatorId;
 
 use super::{Kind, Plan, Race, Verdict};
 use crate::link::Link;
-use crate::pace::Load;
 use crate::setback::Setback;
 use crate::{Client, Error};
 
 /// A copy of a shared read takes one hedge token for each so many items.
 const ITEMS_PER_HEDGE: usize = 16;
 
+/// What a request asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub items: usize,
+    /// It needs no proofs from a source that the caller [trusts](Client::takes_word_of).
+    pub takes_word: bool,
+}
+
 impl Client {
     /// As [`Self::read`], for a read that may be one of a flood.
-    pub(crate) async fn read_paced<T: Send + 'static, F>(
+    pub(crate) async fn read_many<T: Send + 'static, F>(
         &self,
         prefer: Option<ValidatorId>,
         load: Load,
@@ -24,27 +31,13 @@ impl Client {
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
-        let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
+        let plan = Plan { kind: Kind::Read, prefer, width: 1 };
         let load = Some(load).filter(|load| load.items > 0);
         self.race_with(plan, load, |validator| ask(self.link(validator).clone()), Verdict::Done).await
     }
 }
 
 impl<T, A> Race<'_, T, A> {
-    pub(super) fn charge(&self, source: ValidatorId) {
-        if let Some(load) = self.load {
-            let cost = load.cost(self.client.takes_word_of(source, Some(self.preferred)));
-            self.client.shared.pace.charge(self.client, source, cost);
-        } else if self.kind == Kind::Submit && !self.client.is_bulk {
-            self.client.shared.pace.payments.follow(self.client, source);
-        }
-    }
-
-    /// Whether the pace leaves no room for another attempt now.
-    pub(super) fn is_held(&self) -> bool {
-        self.load.is_some() && !self.client.shared.pace.allows_another_attempt()
-    }
-
     pub(super) fn hedge_weight(&self) -> f64 {
         self.load.map_or(1, |load| load.items.div_ceil(ITEMS_PER_HEDGE)) as f64
     }

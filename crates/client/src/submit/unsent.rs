@@ -2,9 +2,9 @@
 //! cannot be one that an earlier recovery has undone, and it needs no [proof of freshness](crate::standing). That follows from
 //! the order of events alone. The limits on time only add a proof where the signing lies long ago.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_types::SubmissionId;
 
@@ -33,8 +33,9 @@ impl Unsent {
         ids.noted_at.insert(id, now);
     }
 
-    /// True only for the first call that sends it.
-    pub fn take(&self, id: SubmissionId) -> bool {
-        self.0.lock().noted_at.remove(&id).is_some_and(|noted_at| noted_at.elapsed() <= KEEPING_MAX)
+    /// Only the first call that sends it gets a stopwatch, which starts now.
+    pub fn take(&self, id: SubmissionId) -> Option<Stopwatch> {
+        let (noted_at, now) = (self.0.lock().noted_at.remove(&id)?, Stopwatch::start());
+        (noted_at.until(now) <= KEEPING_MAX).then_some(now)
     }
 }
