@@ -81,9 +81,11 @@ impl<T, A> Dispatcher<T, A> {
             self.pardon(now, validator);
         }
         match slot.purpose {
+            Purpose::Own => {}
             Purpose::Test(late) => self.take_evidence(now, late, validator, slot.id),
-            Purpose::Review(home) => self.review_stand_in(now, home, validator, wait),
-            Purpose::Own | Purpose::Probe => {}
+            // The stand-in must show its own wait for the submission.
+            Purpose::Review(home) => return self.review_stand_in(now, home, validator, wait),
+            Purpose::Probe => return,
         }
         self.end(slot.id, End::Answer(validator, detail));
     }

@@ -75,8 +75,14 @@ impl Peer {
 
     pub fn record_receipt(&mut self, now: Duration, sent_at: Duration, bytes: usize) {
         (self.receipt_at, self.reached) = (Some(now), self.reached.max(sent_at));
-        let has_failed = std::mem::take(&mut self.failures.0) > 0;
-        self.window_bytes = self.window_bytes.filter(|_| !has_failed).map(|its| its.saturating_add(bytes));
+        self.forget_failures();
+        self.window_bytes = self.window_bytes.map(|its| its.saturating_add(bytes));
+    }
+
+    pub fn forget_failures(&mut self) {
+        if std::mem::take(&mut self.failures.0) > 0 {
+            (self.window_bytes, self.rests_until) = (None, Duration::ZERO);
+        }
     }
 
     pub fn record_wait(&mut self, wait: Duration) {

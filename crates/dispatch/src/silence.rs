@@ -91,6 +91,7 @@ impl<T, A> Dispatcher<T, A> {
             let peer = self.peer(other);
             // They are suspects only if all others are.
             (peer.heard_at, peer.is_suspected) = (Some(now), peer.stream.is_draining);
+            peer.forget_failures();
         }
         self.abandon(now, silent, None, Cause::Silent);
         self.silence_at

@@ -29,6 +29,8 @@ pub enum Conduct {
     /// As `FallsSilent`, but answers the first submission of a stream.
     AnswersOnce,
     CallsItselfSlow,
+    /// Says that it is about to stop.
+    Drains,
     /// Breaks its streams.
     Down,
     Refuses(Cause),
@@ -292,6 +294,7 @@ impl Fake {
             finalities,
             answers,
             slow: conduct == Conduct::CallsItselfSlow,
+            draining: conduct == Conduct::Drains,
             ..Answers::default()
         }))
     }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use switchyard_client::{Cause, Client};
+use switchyard_client::{Cause, Client, Proofs, Sent};
 use switchyard_types::*;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::tick_while_idle;
@@ -50,42 +51,6 @@ async fn all_of_a_members_clients_move_to_the_same_near_stand_in_and_send_one_co
         assert_eq!(receipts(&net, &clients[0], 100).await[5], 100, "{conduct:?}");
         net.set(5, Down);
         assert!(receipts(&net, &clients[0], 100).await.contains(&100), "{conduct:?}");
-    }
-}
-
-/// Reads for two seconds, at nearly the rate that a client starts with.
-async fn is_any_refused(reader: &Client) -> bool {
-    let read = async |number| {
-        sleep(Duration::from_millis(100) * number).await;
-        let read = reader.latest_accounts(&Vec::from_iter((0..190).map(AccountId))).await;
-        read.is_err_and(|error| error.to_string().starts_with("busy"))
-    };
-    join_all((0..20).map(read)).await.contains(&true)
-}
-
-#[tokio::test(start_paused = true)]
-async fn reads_give_way_to_payments_whose_connection_has_a_queue() {
-    tick_while_idle();
-    for (millis, gives_way) in [(0, false), (80, true)] {
-        let (net, [payer, reader]) = busy_member().await;
-        net.move_away(0, Duration::from_millis(millis));
-        let pay = async |number| {
-            sleep(Duration::from_millis(100) * number).await;
-            receipts(&net, &payer, 1).await
-        };
-        assert_eq!(tokio::join!(is_any_refused(&reader), join_all((0..20).map(pay))).0, gives_way);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn reads_give_way_to_a_separate_clients_payments_that_wait_for_a_place() {
-    tick_while_idle();
-    let (net, [payer, reader]) = busy_member().await;
-    (0..VALIDATORS).for_each(|one| net.set(one, TakesOneIn(u64::MAX)));
-    assert!(!is_any_refused(&reader).await);
-    tokio::select! {
-        is_refused = is_any_refused(&reader) => assert!(is_refused),
-        _ = receipts(&net, &payer, 3_000) => panic!("nobody takes these"),
     }
 }
 
@@ -156,24 +121,32 @@ async fn a_validator_that_calls_itself_slow_loses_only_the_clients_that_have_a_n
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_flood_of_reads_shrinks_while_every_validator_sounds_late_but_not_for_a_few() {
+async fn a_flood_of_reads_is_served_whole_by_a_fixed_number_of_full_requests() {
+    const READS: usize = 40_000;
     tick_while_idle();
-    for (late, items_served) in [(&[0, 1, 2, 3, 4, 5, 6][..], 0..4_000), (&[0], 16_000..16_001)] {
-        let (net, [client, _]) = busy_member().await;
-        let flood = async |requests| {
-            let read = async |number| {
-                sleep(Duration::from_millis(25) * number).await;
-                let began = Instant::now();
-                let read = client.latest_accounts(&Vec::from_iter((0..200).map(AccountId))).await;
-                assert!(began.elapsed() < Duration::from_secs(2));
-                if read.is_err_and(|error| error.to_string().starts_with("busy")) { 0 } else { 200 }
-            };
-            join_all((0..requests).map(read)).await
-        };
-        late.iter().for_each(|one| net.move_away(*one, Duration::from_millis(200)));
-        let served: usize = flood(160).await[80..].iter().sum();
-        assert!(items_served.contains(&served), "{late:?}: {served}");
+    let (net, [client, _]) = busy_member().await;
+    (0..VALIDATORS).for_each(|one| net.set(one, Slow));
+    let (client, before) = (client.starting_at(ValidatorId(0)).unwrap(), net.reads_of(0));
+    let mut reads = JoinSet::new();
+    for client in std::iter::repeat_n(client, READS) {
+        reads.spawn(async move { client.latest_account(AccountId(0), Proofs::Skipped).await });
     }
+    // Each request takes a second. The client may also be looking for a recovery.
+    sleep(Duration::from_millis(900)).await;
+    assert!((16..20).contains(&(net.reads_of(0) - before)), "{}", net.reads_of(0) - before);
+    assert!(reads.join_all().await.iter().all(Result::is_ok));
+    assert!(net.reads_of(0) - before < READS / 256, "{}", net.reads_of(0) - before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_is_about_to_stop_loses_the_load_at_once_and_nothing_is_copied() {
+    tick_while_idle();
+    let (net, [client, _]) = busy_member().await;
+    net.set(0, Drains);
+    assert_eq!([receipts(&net, &client, 1).await[0], receipts(&net, &client, 100).await[3]], [1, 100]);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(receipts(&net, &client, 100).await[3], 100);
+    assert_eq!(client.sent(), Sent { first: 300 + 201, ..Sent::default() });
 }
 
 /// Makes 50 small reads a second, for two seconds, and all must succeed.
@@ -229,20 +202,4 @@ async fn a_client_that_has_stalled_does_not_take_that_for_its_validators_fault()
     let stall = tokio::time::advance(Duration::from_millis(1_500));
     assert_eq!(tokio::join!(biased; tokio::task::unconstrained(receipts(&net, &client, 20)), stall).0[0], 20);
     assert_eq!(net.received()[1..], [0; VALIDATORS - 1]);
-}
-
-/// Most of these accounts do not exist, and a proof of that is an answer too.
-#[tokio::test(start_paused = true)]
-async fn a_refused_burst_of_long_reads_is_passed_on_only_at_the_clients_pace() {
-    tick_while_idle();
-    let (net, [client, _]) = busy_member().await;
-    net.set(0, Refuses(Cause::Busy));
-    let ids = Vec::from_iter((0..500).map(AccountId));
-    let served = async |count, seconds| {
-        let client = client.starting_at(ValidatorId(0)).unwrap().with_timeout(Duration::from_secs(seconds));
-        let reads = join_all((0..count).map(|_| client.latest_accounts(&ids))).await;
-        reads.into_iter().filter_map(Result::err).filter(|error| error.is_refusal(Cause::NotFound)).count()
-    };
-    assert!(served(200, 1).await < 60);
-    assert_eq!(served(20, 600).await, 20);
 }

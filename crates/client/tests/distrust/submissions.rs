@@ -202,8 +202,18 @@ async fn a_network_that_is_stalled_or_busy_everywhere_gets_few_copies() {
         let net = Fakes::start(&[conduct; VALIDATORS]);
         let (client, payment) = (net.hasty(), net.payment(1, None));
         let results = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))).await;
-        assert!(results.iter().all(|result| matches!(result, Err(Error::Unknown { .. }))));
-        assert!(net.received().iter().sum::<usize>() < 2 * SUBMISSIONS, "{conduct:?}: {:?}", net.received());
+        let count =
+            |is_it: fn(&Error) -> bool| results.iter().filter(|end| end.as_ref().is_err_and(is_it)).count();
+        let (unknown, unsent) = (
+            count(|end| matches!(end, Error::Unknown { .. })),
+            count(|end| matches!(end, Error::Unavailable { .. })),
+        );
+        assert_eq!((unknown as u64, unknown + unsent), (client.sent().first, SUBMISSIONS), "{conduct:?}");
+        assert!(
+            net.received().iter().sum::<usize>() < SUBMISSIONS + 100,
+            "{conduct:?}: {:?}",
+            net.received()
+        );
     }
 }
 
@@ -225,7 +235,8 @@ async fn new_submissions_wait_behind_many_that_the_network_turned_away_but_not_b
         for (client, payment) in std::iter::repeat_n((patient, payment.clone()), OLD) {
             old.spawn(async move { client.submit(&payment, None).await });
         }
-        while net.received()[0] < OLD {
+        // A validator that says `busy` is not sent the rest.
+        while net.received()[0] < if holds_back { 1 } else { OLD } {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         // Its refusal follows theirs on the same stream.

@@ -146,6 +146,7 @@ impl Bench {
         let (payments, paid): (_, Vec<_>) = readers.iter().map(|_| Paid::part_of(plan.readers)).unzip();
         let (scribe, recorded) = Scribe { progress: progress.clone(), observe, readers: payments }.start();
         let newest = progress.lock().cited.newest.clone();
+        let senders = Vec::from_iter(writers.iter().flat_map(|(_, clients)| clients.clone()));
         let writing = writers.into_iter().zip(signing.take_lanes()).map(|((lane, clients), signed)| {
             let (routing, overload) = (plan.routing.clone(), plan.overload().unwrap_or_default());
             let sender = Sender {
@@ -184,6 +185,8 @@ impl Bench {
         let ((writing, reading), checker) = tokio::join!(load, replay);
         let Progress { mut tally, cited, .. } = std::mem::take(&mut *progress.lock());
         tally.spent = Spent { signing: signing.finish(), writing, reading, checking: Duration::ZERO };
+        let copies = senders.iter().fold(client.sent(), |all, sender| all + sender.sent()).copies();
+        tally.copies = copies.into_iter().map(|(cause, count)| (cause.into(), count)).collect();
         tally.findings.unchecked = Some("the run ended before its answers were checked".into());
         Sent { tally, cited, checker }
     }

@@ -123,32 +123,44 @@ impl Sender {
     }
 
     /// Sends a submission. If it places a hold, the acceptance is due as soon as the hold's receipt has been checked.
-    async fn pay(self: Arc<Self>, mut signed: Signed, turn: usize, _place: OwnedSemaphorePermit) {
-        let (client, mut acceptance) = (&self.clients[turn % self.clients.len()], signed.acceptance.take());
-        let (is_retry, mut answer) = (signed.is_retry, self.unsent(signed));
-        loop {
-            let first = match &self.routing {
-                Routing::Holder => answer.member,
-                Routing::Spread(validators) => validators[turn % validators.len()],
-            };
-            if self.overload.contains(&answer.due) && !answer.is_light {
-                answer.result = client.offer(&answer.submission, first).await.map_err(Some);
-                answer.is_shed =
-                    matches!(answer.result, Err(Some(Error::Unknown { last: Some(Cause::Busy), .. })));
-            } else {
-                if !is_retry {
-                    client.declare_unsent(answer.submission.content.id);
+    fn pay(
+        self: Arc<Self>,
+        mut signed: Signed,
+        turn: usize,
+        place: OwnedSemaphorePermit,
+    ) -> impl Future<Output = ()> {
+        // An `async fn` would hold the submission twice, as its argument and in its answer.
+        let (mut acceptance, is_retry, mut answer) =
+            (signed.acceptance.take(), signed.is_retry, self.unsent(signed));
+        async move {
+            let (client, _place) = (&self.clients[turn % self.clients.len()], place);
+            loop {
+                let first = match &self.routing {
+                    Routing::Holder => answer.member,
+                    Routing::Spread(validators) => validators[turn % validators.len()],
+                };
+                if self.overload.contains(&answer.due) && !answer.is_light {
+                    answer.result = client.offer(&answer.submission, first).await.map_err(Some);
+                    answer.is_shed =
+                        matches!(answer.result, Err(Some(Error::Unknown { last: Some(Cause::Busy), .. })));
+                } else {
+                    if !is_retry {
+                        client.declare_unsent(answer.submission.content.id);
+                    }
+                    answer.result = client.submit(&answer.submission, Some(first)).await.map_err(Some);
                 }
-                // The box keeps the far more numerous tasks of an overload small.
-                answer.result = Box::pin(client.submit(&answer.submission, Some(first))).await.map_err(Some);
+                answer.ended = self.start.elapsed();
+                let is_held =
+                    answer.result.as_ref().is_ok_and(|receipt| receipt.outcomes() == [Outcome::Held]);
+                let Answer { due: hold_due, ended: due, row, is_light, .. } = answer;
+                (self.record)(answer);
+                let Some(submission) = acceptance.take().filter(|_| is_held).map(|boxed| *boxed) else {
+                    return;
+                };
+                let signed =
+                    Signed { due, row, submission, forged: false, is_retry, is_light, acceptance: None };
+                answer = Answer { held_since: Some(hold_due), ..self.unsent(signed) };
             }
-            answer.ended = self.start.elapsed();
-            let is_held = answer.result.as_ref().is_ok_and(|receipt| receipt.outcomes() == [Outcome::Held]);
-            let Answer { due: hold_due, ended: due, row, is_light, .. } = answer;
-            (self.record)(answer);
-            let Some(submission) = acceptance.take().filter(|_| is_held).map(|boxed| *boxed) else { return };
-            let signed = Signed { due, row, submission, forged: false, is_retry, is_light, acceptance: None };
-            answer = Answer { held_since: Some(hold_due), ..self.unsent(signed) };
         }
     }
 

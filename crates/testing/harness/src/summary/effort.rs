@@ -1,5 +1,6 @@
 //! What the run has cost `bench` itself, and whether it has kept its schedule.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub struct Effort {
     pub send_us_per_write: f64,
     pub check_us_per_write: f64,
     pub us_per_read: f64,
+    /// How many submissions the client has sent again, by cause.
+    pub copies: BTreeMap<String, u64>,
 }
 
 impl Effort {
@@ -37,6 +40,7 @@ impl Effort {
             send_us_per_write: each(writing, tally.sent),
             check_us_per_write: each(checking, tally.sent),
             us_per_read: each(reading, tally.reads.sent),
+            copies: tally.copies.clone(),
         }
     }
 }
@@ -56,6 +60,11 @@ impl fmt::Display for Effort {
             write!(f, "; reads by p99 {reads}")?;
         }
         writeln!(f)?;
+        let copies = self.copies.iter().filter(|(_, count)| **count > 0);
+        let copies = Vec::from_iter(copies.map(|(cause, count)| format!("{count} {cause}")));
+        if !copies.is_empty() {
+            writeln!(f, "copies     {}", copies.join(", "))?;
+        }
         if self.kept_schedule {
             return Ok(());
         }

@@ -73,6 +73,9 @@ pub struct Tally {
     pub file_waits: Waits,
     pub findings: Findings,
     pub spent: Spent,
+    /// How many submissions the clients have sent again, by cause.
+    #[serde(default)]
+    pub copies: BTreeMap<String, u64>,
 }
 
 /// The processor time of this process.
@@ -310,6 +313,10 @@ impl Tally {
             ours.waits.merge(&theirs.waits);
         }
         self.reads.merge(other.reads);
+        other
+            .copies
+            .iter()
+            .for_each(|(cause, count)| *self.copies.entry(cause.clone()).or_default() += count);
         self.spent.signing += other.spent.signing;
         self.spent.writing += other.spent.writing;
         self.spent.reading += other.spent.reading;
