@@ -1,6 +1,6 @@
 # A client that stays throttled
 
-**Found by** a model that traced [a large drill](../measurements/why-four-large-drills-are-late.md). It is still open, and release 0.7.0 has the same code.
+**Found by** a model that traced [a large drill](../measurements/why-four-large-drills-are-late.md). Releases 0.7.0 and 0.8.0 have it. It ended when [the window was deleted](../decisions/a-client-with-state-for-each-stream.md).
 
 **How it showed.** After a pause of two seconds, `full/hotstuff-liars-scheming` mostly committed 5,000 to 14,000 of its 20,000 transfers a second while cores were idle. Waits grew to 14 s.
 

@@ -67,6 +67,8 @@ pub struct Client {
     pub(crate) overtime_for_one: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
+    /// See [`Self::through_stalls`].
+    pub(crate) outwaits_stalls: bool,
     pub(crate) dispensable: Dispensable,
     /// The caller has its own check of what it reads without proofs, so any one source will do.
     pub(crate) takes_any_word: bool,
@@ -171,6 +173,7 @@ impl Client {
             timeout,
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
+            outwaits_stalls: false,
             dispensable: Dispensable::None,
             takes_any_word: false,
             is_paying: false,
@@ -215,6 +218,13 @@ impl Client {
     #[must_use]
     pub fn for_bulk(&self) -> Self {
         Self { is_bulk: true, ..self.clone() }
+    }
+
+    /// A clone whose reads wait for their timeout while the validators are behind or lack a quorum, as a submission does. Other
+    /// reads fail at once with [`Error::Behind`].
+    #[must_use]
+    pub fn through_stalls(&self) -> Self {
+        Self { outwaits_stalls: true, ..self.clone() }
     }
 
     /// Waits for `answer` to a call on [`Self::api`]: for the timeout, and then while `validator` keeps sending.

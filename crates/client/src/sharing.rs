@@ -52,6 +52,7 @@ struct Lane<Q, A> {
     leaves_at: Instant,
     spacing: Duration,
     gathers_from: Instant,
+    /// Each request holds a clone until it ends.
     turns: Arc<Semaphore>,
 }
 
@@ -114,7 +115,7 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static, const FULL: usize> Sha
         let (request, mut answers) = {
             let (lanes, key) = (&mut *self.0.lock(), key_for(client, prefer));
             let lane = lanes.entry(key).or_insert_with(Lane::new);
-            let ample = if lane.turns.available_permits() == 0 { FULL } else { ITEMS_AMPLE };
+            let ample = if Arc::strong_count(&lane.turns) > 1 + IN_FLIGHT_MAX { FULL } else { ITEMS_AMPLE };
             let is_full = lane.open.take_if(|open| open.items.lock().len() + items.len() > ample).is_some();
             if lane.open.is_none() && !is_full {
                 lane.leaves_at = Instant::now().max(lane.leaves_at + lane.spacing);
@@ -126,7 +127,7 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static, const FULL: usize> Sha
                     client.clone(),
                     key,
                     request.clone(),
-                    lane.leaves_at,
+                    (lane.leaves_at, lane.turns.clone()),
                     ask,
                 ));
                 request
@@ -176,7 +177,7 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static, const FULL: usize> Sha
         client: Client,
         key: Key,
         request: Arc<Request<Q, A>>,
-        leaves_at: Instant,
+        (leaves_at, turns): (Instant, Arc<Semaphore>),
         ask: impl FnOnce(Client, Vec<Q>) -> F,
     ) {
         if leaves_at > Instant::now() {
@@ -184,7 +185,7 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static, const FULL: usize> Sha
         }
         self.gather(key, &request).await;
         let close = || self.on_lane(key, |lane| drop(lane.open.take_if(|open| Arc::ptr_eq(open, &request))));
-        let (began, turns) = (Instant::now(), self.on_lane(key, |lane| lane.turns.clone()));
+        let began = Instant::now();
         let answer = async {
             let mut turn = pin!(turns.acquire());
             let patience = PROMPT.min(*request.timeout.lock());

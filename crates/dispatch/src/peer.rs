@@ -75,7 +75,9 @@ impl Peer {
 
     pub fn record_receipt(&mut self, now: Duration, sent_at: Duration, bytes: usize) {
         (self.receipt_at, self.reached) = (Some(now), self.reached.max(sent_at));
-        self.forget_failures();
+        if sent_at >= self.failures.1 {
+            self.forget_failures();
+        }
         self.window_bytes = self.window_bytes.map(|its| its.saturating_add(bytes));
     }
 

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use switchyard_api::Cause;
 use switchyard_types::{ValidatorId, ValidatorSet};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::attempt::{Attempt, Attempts, run_unwatched};
 pub(crate) use self::many::Load;
@@ -45,6 +45,7 @@ use crate::{Client, Error};
 
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
+const STALL_PAUSE: Duration = Duration::from_millis(200);
 /// Only an attempt that has started earlier can be overtaken.
 const TRIAL_HEAD_START: Duration = Duration::from_nanos(1);
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
@@ -98,7 +99,7 @@ impl Client {
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
-        let mut has_raced = false;
+        let (mut has_raced, deadline) = (false, Instant::now() + self.timeout);
         loop {
             let (has_sent, members) = (std::mem::replace(&mut has_raced, true), self.committee());
             let (asking, race) = (self.asking(), pin!(self.run_race(plan, load, &mut ask, judge.clone())));
@@ -106,6 +107,13 @@ impl Client {
                 Kind::Read => self.beside_look(race).await,
                 Kind::Submit => race.await.map_err(|error| error.after_sending(has_sent)),
             };
+            if self.outwaits_stalls
+                && matches!(result, Err(Error::Behind { .. }))
+                && Instant::now() + 2 * STALL_PAUSE < deadline
+            {
+                sleep(STALL_PAUSE).await;
+                continue;
+            }
             // Witnesses count only if they have a seat in the newest epoch. A receipt proves itself.
             let may_rest_on_witnesses =
                 plan.kind == Kind::Read || matches!(result, Err(Error::Refused { .. }));

@@ -34,8 +34,6 @@ pub enum Conduct {
     /// Breaks its streams.
     Down,
     Refuses(Cause),
-    /// Takes one in so many submissions, and says `busy` to the rest.
-    TakesOneIn(u64),
     /// Has the submission ordered, and says that it was refused.
     SettlesAndRefuses(Cause),
     /// Changes an outcome, a balance or a block, and keeps the true proof.
@@ -263,7 +261,6 @@ impl Fake {
             Conduct::AnswersOnce if number > 0 => return None,
             Conduct::Down | Conduct::Distant => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
-            Conduct::TakesOneIn(count) if !number.is_multiple_of(count) => Err(Cause::Busy),
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
             Conduct::Replays | Conduct::ReplaysOnce => Ok(chain.receipt(Height(1))),

@@ -93,7 +93,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 }
             }
         };
-    let client = args.net.connect()?;
+    let client = args.net.connect()?.through_stalls();
     let label = match layout.first_job.clone().or_else(|| args.name.clone()) {
         Some(label) => label,
         None => test_keys(&client.network().genesis, "--name")
