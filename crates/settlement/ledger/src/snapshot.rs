@@ -36,6 +36,14 @@ pub(crate) struct PagePiece {
     pub path: Vec<Siblings>,
 }
 
+impl PagePiece {
+    /// The page within an encoded piece.
+    pub fn page_in(piece: &[u8]) -> Option<&[u8]> {
+        let (length, rest) = piece.split_first_chunk()?;
+        rest.get(..u32::from_le_bytes(*length) as usize)
+    }
+}
+
 /// What a piece holds: a page by its position, or a segment by its number.
 #[derive(Clone, Copy)]
 pub(crate) enum Part {

@@ -82,6 +82,11 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         Page::hashed::<LEAF>(bytes)
     }
 
+    pub fn into_pages(self) -> Vec<Page> {
+        let subtrees = std::mem::take(&mut self.tree.write().subtrees);
+        self.pages.into_iter().zip(subtrees).map(|(bytes, subtree)| Page { bytes, subtree }).collect()
+    }
+
     pub fn pages_for(cells: u32) -> usize {
         (cells as usize).div_ceil(Self::PAGE_CELLS)
     }
