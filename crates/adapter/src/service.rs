@@ -164,11 +164,15 @@ impl Service {
     /// Once `stop` has come, it answers its open requests and returns.
     pub async fn run(self, stop: impl Future<Output = ()>) {
         let (adapter, follower, rooms) = (self.adapter, self.writer, Rooms::default());
-        let peers = adapter.client.committee().size() + adapter.iso.failed_calls().count();
-        let (own_files, router) = (OWN_FILES + FILES_PER_PEER * peers, crate::http::router(adapter.clone()));
+        let (validators, router) = (adapter.client.committee().size(), crate::http::router(adapter.clone()));
+        let own_files = {
+            // Banks enrol while it runs.
+            let adapter = adapter.clone();
+            move || OWN_FILES + FILES_PER_PEER * (validators + adapter.iso.bank_count())
+        };
         if let Some(pages) = self.pages {
             let router = crate::monitor::router(adapter.clone());
-            tokio::spawn(pages.serve(router, rooms.clone(), own_files, Shutdown::default()));
+            tokio::spawn(pages.serve(router, rooms.clone(), own_files.clone(), Shutdown::default()));
         }
         if let Some(certificate) = adapter.certificate.clone() {
             tokio::spawn(async move { certificate.keep_current().await });

@@ -67,7 +67,7 @@ impl Server {
     }
 
     /// Serves until the `shutdown` has begun and every open request has its answer. It leaves the adapter `own_files` of its limit.
-    pub async fn serve(self, router: Router, rooms: Rooms, own_files: usize, shutdown: Shutdown) {
+    pub async fn serve(self, router: Router, rooms: Rooms, own_files: impl Fn() -> usize, shutdown: Shutdown) {
         let (running, mut ended) = mpsc::channel::<Infallible>(1);
         loop {
             let accepted = tokio::select! {
@@ -87,7 +87,7 @@ impl Server {
             };
             socket.set_nodelay(true).ok();
             let files = files_max();
-            let has_evicted = rooms.make_place(files - own_files.min(files / 4 * 3));
+            let has_evicted = rooms.make_place(files - own_files().min(files / 4 * 3));
             let (connection, wire) = Connection::open(socket, peer.ip(), rooms.admit(Holder::at(peer.ip())));
             let tls = self.certificate.as_ref().map(|its| its.acceptor());
             tokio::spawn(attend(connection, wire, tls, router.clone(), shutdown.clone(), running.clone()));

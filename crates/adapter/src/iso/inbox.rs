@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{ToSql, Transaction, params};
 use switchyard_client::{Client, FileError, now};
 use switchyard_types::{AccountId, GenerationMark, GenerationPlace, Height, Line, Timestamp, encode};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::search::CANDIDATES_MAX;
@@ -89,6 +90,8 @@ pub enum Change {
 pub struct Inbox {
     readers: Readers,
     writer: Writer<Change>,
+    /// It changes after lines have been listed as missing.
+    pub listings: watch::Sender<()>,
 }
 
 impl Inbox {
@@ -114,11 +117,14 @@ impl Inbox {
         }
         let (readers, mut store) = (database.readers(), Store { number, keeping, ages: Ages::new(keeping) });
         let writer = Writer::start("inbox", database, move |transaction, all| store.apply(transaction, all));
-        Ok(Self { readers, writer })
+        Ok(Self { readers, writer, listings: watch::Sender::default() })
     }
 
     pub async fn change(&self, change: Change) -> Result<()> {
-        self.writer.write(change).await
+        let lists = matches!(&change, Change::Compared(_, missing) if !missing.is_empty());
+        let written = self.writer.write(change).await;
+        self.listings.send_if_modified(|()| lists);
+        written
     }
 
     /// The last block that has been [compared](Compared) and still stands.

@@ -123,6 +123,10 @@ impl Iso {
         Vec::from_iter(self.directory().banks().filter_map(count)).into_iter()
     }
 
+    pub fn bank_count(&self) -> usize {
+        self.directory().banks().count()
+    }
+
     /// That of a message which `from` pays. It has the account, since anybody can copy an id into a submission of their own.
     fn mark(&self, instruction: &Instruction, from: AccountId, is_whole: bool) -> Mark {
         let lacks_uetr = instruction.ids.uetr.is_none();

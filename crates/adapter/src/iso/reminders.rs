@@ -128,7 +128,14 @@ impl Adapter {
     async fn keep_reminding(self: Arc<Self>, queue: Queue, courier: Arc<Courier>) -> Infallible {
         let page = |below, most| self.iso.inbox.missing(queue, below, most).unwrap_or_default();
         let (mut reached, mut slowly_reached) = (i64::MAX, i64::MAX);
+        let mut listings = self.iso.inbox.listings.subscribe();
         loop {
+            // A thousand banks have thousands of queues, which are nearly always empty.
+            if self.iso.inbox.missing(queue, i64::MAX, 1).is_ok_and(|newest| newest.is_empty()) {
+                sleep(PAUSE).await;
+                listings.changed().await.expect("the adapter holds the sender");
+                continue;
+            }
             let mut missing = page(i64::MAX, REMINDERS_AT_ONCE / 2);
             let (below, oldest) = (missing.last().map_or(0, |(number, _)| *number), self.oldest_due());
             let mut due = page(reached.min(below), REMINDERS_AT_ONCE / 2);

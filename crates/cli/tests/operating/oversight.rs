@@ -109,7 +109,7 @@ fn a_loss_undoes_an_enrolment_and_a_fence_and_an_institution_waits_for_its_spons
     doomed.run("overseer now --institution AAAADEFF --sponsor 2").done();
     assert_eq!(doomed.run("account freeze 5 --member 1").json["status"], "not_held");
     doomed.run("account freeze 5 --member 2").done();
-    doomed.run("statement --member 1 --out statement.csv").done();
+    doomed.run("statement --member 1 --since 2020-01-01 --until now --out statement.csv").done();
     doomed.run("audit").done();
 }
 
