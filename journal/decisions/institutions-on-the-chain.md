@@ -43,6 +43,8 @@ Four ledgers of 20 million accounts took turns at the night's load of the ledger
 With the 1,000 busiest accounts each in an open institution, it took 2.12 and 2.21 µs. With 1,000 restricted accounts as well, it took 2.35 and 2.43 µs, since every line then searches their list.
 That is 0.024 cores at 100,000 lines a second. The lines signed no fence.
 
+Two running adapters followed 998 enrolments in 28 s. An idle one then took 0.18 cores, since each bank's empty queues of reminders were read every second. It now takes 0.008.
+
 ## What was left out
 
 - After a loss a record was to wait for a new post. It waits for its sponsor's `member resume` instead, which says the same and needs no further state.

@@ -198,6 +198,8 @@ fn the_records_outlast_pruning_and_reach_a_validator_with_an_empty_disk() {
     net.processes.kill(ValidatorId(3));
     std::fs::remove_dir_all(net.folder.path("validator-3/data")).unwrap();
     net.processes.start(ValidatorId(3)).unwrap();
+    // The others may still count its former process.
+    eventually(|| (net.folder.run("balance 1 --validator 3").exit == 0).then_some(()));
     net.folder.await_status(|status| status["voters"] == 4);
     assert_eq!(net.folder.run("institution list --validator 3").done(), listed);
     assert_eq!(net.folder.run("balance 1 --validator 3").done()["institution"], 1);
