@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::{sleep, timeout};
 
+use crate::caller::Caller;
 use crate::service::Adapter;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -103,9 +104,11 @@ impl Adapter {
     async fn obey(self: Arc<Self>, mut command: UnixStream) -> io::Result<()> {
         command.write_u8(GREETING).await?;
         if within(ORDER_WAIT, command.read_u8()).await? == PROMOTE {
-            let answer = self.in_time(self.promote()).await.map_err(|problem| match self.require_active() {
-                Err(_) => PromotionError::NotNow(problem.message),
-                Ok(()) => PromotionError::Unknown(format!("the adapter does not pay yet: {problem}")),
+            let answer = self.in_time(self.promote(&Caller::of_all_accounts())).await.map_err(|problem| {
+                match self.require_active() {
+                    Err(_) => PromotionError::NotNow(problem.message),
+                    Ok(()) => PromotionError::Unknown(format!("the adapter does not pay yet: {problem}")),
+                }
             });
             command.write_all(&serde_json::to_vec(&answer)?).await?;
         }

@@ -80,8 +80,8 @@ impl Unit {
         Ok(())
     }
 
-    pub fn show(self, amount: u64) -> String {
-        let (step, width) = (10u64.pow(self.exponent.into()), self.exponent.into());
+    pub fn show(self, amount: impl Into<u128>) -> String {
+        let (amount, step, width) = (amount.into(), 10u128.pow(self.exponent.into()), self.exponent.into());
         if width == 0 { amount.to_string() } else { format!("{}.{:0width$}", amount / step, amount % step) }
     }
 }

@@ -173,6 +173,9 @@ impl Service {
         if let Some(certificate) = adapter.certificate.clone() {
             tokio::spawn(async move { certificate.keep_current().await });
         }
+        if let Err(problem) = adapter.resume_notices() {
+            tracing::error!("cannot go on with undelivered messages: {problem}");
+        }
         let run_out = async {
             stop.await;
             tracing::info!("stopping once the open requests have their answers");

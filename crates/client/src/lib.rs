@@ -127,7 +127,7 @@ pub use payment_status::PaymentStatus;
 pub use records::{Answered, ProvedLine};
 pub use row::{Movement, Row};
 pub use signer::Signer;
-pub use statement::{Balance, HolderStatement, Holdings, Position, StatementRow, Turnover};
+pub use statement::{Balance, HolderStatement, Holdings, Period, Position, StatementRow, Turnover};
 pub use status::{Overview, PeerOverview};
 pub use stopwatch::Stopwatch;
 pub use submit::IN_FLIGHT_MAX;

@@ -7,11 +7,12 @@
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -28,6 +29,9 @@ pub(crate) const TRANSFER_MAX: Duration = Duration::from_secs(300);
 /// What a byte takes on the slowest line, if several connections share that.
 const BYTE_TIME: Duration = Duration::from_micros(500);
 
+/// An address that stays wrong is dialled at most so often.
+const ASTRAY_LIFE_MIN: Duration = Duration::from_secs(1);
+
 /// One connection to a validator, across its reopenings.
 #[derive(Debug, Default)]
 pub(crate) struct Line {
@@ -39,6 +43,9 @@ pub(crate) struct Line {
     busy_until: Mutex<Option<Instant>>,
     arrived_bytes: AtomicU64,
     sockets: AtomicU64,
+    /// The open socket is to be closed, which its reader does.
+    is_astray: AtomicBool,
+    reader: AtomicWaker,
 }
 
 /// The connections on which one call has asked for a long answer, each with the bytes that had arrived by then. Its copies
@@ -66,6 +73,14 @@ impl Line {
     /// When the other end's machine last accepted a connection. It does that even while the validator is paused.
     pub fn accepted_at(&self) -> Option<Instant> {
         *self.accepted_at.lock()
+    }
+
+    /// For a connection that leads to somebody else. The next call dials again, since the name may lead to the right machine by then.
+    pub fn hang_up(&self) {
+        if self.accepted_at().is_some_and(|at| at.elapsed() >= ASTRAY_LIFE_MIN) {
+            self.is_astray.store(true, Relaxed);
+            self.reader.wake();
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -134,6 +149,7 @@ impl Watched {
     pub fn new(socket: TcpStream, line: Arc<Line>) -> Self {
         *line.accepted_at.lock() = Some(Instant::now());
         line.sockets.fetch_add(1, Relaxed);
+        line.is_astray.store(false, Relaxed);
         Self { socket, line }
     }
 }
@@ -146,6 +162,10 @@ impl Drop for Watched {
 
 impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.line.reader.register(cx.waker());
+        if self.line.is_astray.load(Relaxed) {
+            return Poll::Ready(Err(io::Error::other("its address leads to another validator or network")));
+        }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         self.line.note_arrival(buffer.filled().len() - before);

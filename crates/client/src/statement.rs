@@ -87,7 +87,30 @@ impl Balance {
     }
 }
 
+/// The blocks that are dated within a period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Period {
+    /// The last block before it.
+    pub before: Height,
+    pub last: Height,
+    /// The first moment that is not covered.
+    pub until: Timestamp,
+    /// The heights count in this generation.
+    pub generation: Generation,
+}
+
 impl Client {
+    /// The blocks that a [statement](Self::statement) of this period covers.
+    pub async fn period(&self, since: Timestamp, until: Option<Timestamp>) -> Result<Period, Error> {
+        self.latest_header().await?;
+        let generation = self.generation();
+        let (until, newest) = self.close(since, until).await?;
+        let (before, last) =
+            try_join(self.height_before(since.min(until), &newest), self.height_before(until, &newest))
+                .await?;
+        Ok(Period { before, last, until, generation })
+    }
+
     /// The statement of the blocks from `since` on and before `until`, which must have passed. Without that, it covers all
     /// that has settled, whatever this machine's clock says. The same period always gives the same rows.
     ///

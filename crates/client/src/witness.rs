@@ -191,7 +191,11 @@ impl Link {
                 Setback::unreachable(format!("its address in network.toml is that of validator {claimed}"))
             }
         };
-        (claimed == u32::from(self.validator.0)).then_some(()).ok_or_else(mistaken)
+        let is_itself = claimed == u32::from(self.validator.0);
+        if !is_itself && matches!(self.route, Route::Validator(_)) {
+            self.line.hang_up();
+        }
+        is_itself.then_some(()).ok_or_else(mistaken)
     }
 }
 

@@ -28,6 +28,7 @@ impl Link {
         let connection = Some(self.line.accepted_at());
         if *confirmed != connection {
             if self.api.clone().get_status(StatusRequest {}).await?.get_ref().network != network.0[..] {
+                self.line.hang_up();
                 return Err(Setback::unreachable("its address leads to another network"));
             }
             *confirmed = connection;

@@ -32,6 +32,7 @@ impl Bank {
             .args(line.split(' '))
             .current_dir(net)
             .stdout(Stdio::piped())
+            .stderr(std::fs::File::create(folder.join("log")).unwrap())
             .spawn()
             .unwrap();
         let mut bank = Self { process, links: Vec::new() };

@@ -20,6 +20,8 @@ pub struct Statement {
     pub closing: Standing,
     pub rows: Vec<Row>,
     pub placings: Placings,
+    /// It ends before the period that was asked for. The next part begins at its closing time.
+    pub is_cut: bool,
 }
 
 /// The account's money at one end of the period.
@@ -30,28 +32,45 @@ pub struct Standing {
 }
 
 impl Adapter {
+    /// With a `limit`, a period that has more rows is cut short. The part is then a whole statement, and is proved as any other.
     pub async fn statement(
         &self,
         caller: &Caller,
         account: AccountId,
         since: &str,
         until: Option<&str>,
+        limit: Option<usize>,
     ) -> Result<Statement> {
-        let (since, until) =
+        let (since, mut until) =
             (time::parse(since)?, until.filter(|text| *text != "now").map(time::parse).transpose()?);
-        let currency = self.own(caller, account).await?.currency;
-        let (mut statement, mut rows) =
-            (self.client.statement(Holder::Account(account), since, until).await?, Vec::new());
-        while let Some(page) = statement.next().await? {
-            caller.charge(page.len() * size_of::<Row>());
-            // The notice of an order would pass for a payment of nothing.
-            rows.extend(page.into_iter().map(|one| one.row).filter(|row| row.order.is_none()));
-            require!(
-                rows.len() <= ROWS_MAX,
-                TooLarge,
-                "the period has over {ROWS_MAX} entries, so ask for it in parts"
-            );
-        }
+        require!(
+            limit.is_none_or(|limit| (1..=ROWS_MAX).contains(&limit)),
+            Malformed,
+            "a limit is from 1 to {ROWS_MAX}"
+        );
+        let (currency, mut is_cut) = (self.own(caller, account).await?.currency, false);
+        let (statement, mut rows) = 'read: loop {
+            let (mut statement, mut rows) =
+                (self.client.statement(Holder::Account(account), since, until).await?, Vec::new());
+            while let Some(page) = statement.next().await? {
+                caller.charge(page.len() * size_of::<Row>());
+                // The notice of an order would pass for a payment of nothing.
+                rows.extend(page.into_iter().map(|one| one.row).filter(|row| row.order.is_none()));
+                // The rows of one moment cannot be parted, so those of the first may pass the limit.
+                let beyond =
+                    limit.and_then(|limit| rows.iter().skip(limit).find(|row| row.time > rows[0].time));
+                if let Some(row) = beyond {
+                    (until, is_cut) = (Some(row.time), true);
+                    continue 'read;
+                }
+                require!(
+                    limit.is_some() || rows.len() <= ROWS_MAX,
+                    TooLarge,
+                    "the period has over {ROWS_MAX} entries, so give a `limit` and read it in parts"
+                );
+            }
+            break (statement, rows);
+        };
         let placings = self.label_statement(account, since, &mut rows).await?;
         let standing = |Position { time, height, balances }| Standing {
             time,
@@ -59,6 +78,6 @@ impl Adapter {
             money: balances.into_values().next().unwrap_or_default(),
         };
         let (opening, closing) = (standing(statement.opening), standing(statement.closing));
-        Ok(Statement { account, unit: self.unit(currency).await?, opening, closing, rows, placings })
+        Ok(Statement { account, unit: self.unit(currency).await?, opening, closing, rows, placings, is_cut })
     }
 }

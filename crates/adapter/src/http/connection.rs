@@ -61,6 +61,10 @@ impl Connection {
         visit.into()
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.requests.load(Relaxed) == 0
+    }
+
     /// Throws away what the other end still sends, until that closes too. Closing with bytes unread would reset the connection,
     /// and a caller that reads only after it has sent a refused body would lose the answer.
     pub async fn linger(&self) {

@@ -37,6 +37,7 @@ const HEAD_BYTES_MAX: usize = 32 << 10;
 /// A connection that brings no request for this long after it has opened is closed.
 const FIRST_REQUEST_WAIT: Duration = Duration::from_secs(10);
 const IDLE_MAX: Duration = Duration::from_secs(120);
+const IDLE_LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(1);
 /// What a parsed header takes beside its text.
 const HEADER_BYTES: usize = 128;
@@ -190,7 +191,19 @@ async fn converse(
         () = shutdown.begun() => {}
     }
     conversation.as_mut().graceful_shutdown();
-    conversation.await.ok()
+    // HTTP/2 waits for the other end to confirm, and one that is paused must not hold a stop up.
+    let silence = async {
+        shutdown.begun().await;
+        let mut idle_looks = 0;
+        while idle_looks < 2 {
+            sleep(IDLE_LOOK_INTERVAL).await;
+            idle_looks = if connection.is_idle() { idle_looks + 1 } else { 0 };
+        }
+    };
+    tokio::select! {
+        ended = conversation => ended.ok(),
+        () = silence => None,
+    }
 }
 
 fn head_bytes(request: &Request<Incoming>) -> usize {

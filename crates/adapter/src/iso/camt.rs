@@ -77,6 +77,7 @@ fn whole_reference(line: &Line) -> &str {
 pub fn statement(
     Statement { account, unit, opening, closing, rows, .. }: &Statement,
     ids: &[Option<Ids>],
+    sequence: Option<u32>,
 ) -> String {
     let balances = [
         ("OPBD", opening.time, opening.money.balance + opening.money.held),
@@ -87,6 +88,7 @@ pub fn statement(
         let id = write_header(out);
         out.nest("Stmt", |out| {
             out.leaf("Id", &id);
+            out.leaf("ElctrncSeqNb", &sequence.map(|number| number.to_string()).unwrap_or_default());
             out.nest("FrToDt", |out| {
                 out.leaf("FrDtTm", &time::show(opening.time));
                 out.leaf("ToDtTm", &time::show(closing.time));
@@ -100,9 +102,31 @@ pub fn statement(
                     out.leaf("Dt/DtTm", &time::show(time));
                 });
             }
+            out.nest("TxsSummry", |out| write_totals(rows, *unit, out));
             rows.iter().zip(ids).for_each(|(row, ids)| write_entry(row, ids.as_ref(), *unit, out));
         });
     })
+}
+
+fn write_totals(rows: &[Row], unit: Unit, out: &mut Writer) {
+    let [credits, debits] = [EffectKind::Credit, EffectKind::Debit].map(|kind| {
+        let amounts =
+            rows.iter().filter(|row| row.effect.kind == kind).map(|row| u128::from(row.effect.amount));
+        (amounts.clone().count(), amounts.sum::<u128>())
+    });
+    let write = |(count, sum): (usize, u128), out: &mut Writer| {
+        out.leaf("NbOfNtries", &count.to_string());
+        out.leaf("Sum", &unit.show(sum));
+    };
+    out.nest("TtlNtries", |out| {
+        write((credits.0 + debits.0, credits.1 + debits.1), out);
+        out.nest("TtlNetNtry", |out| {
+            out.leaf("Amt", &unit.show(credits.1.abs_diff(debits.1)));
+            out.leaf("CdtDbtInd", if credits.1 >= debits.1 { "CRDT" } else { "DBIT" });
+        });
+    });
+    out.nest("TtlCdtNtries", |out| write(credits, out));
+    out.nest("TtlDbtNtries", |out| write(debits, out));
 }
 
 pub fn notification(account: AccountId, unit: Unit, rows: &[Row], ids: &[Option<Ids>]) -> String {

@@ -33,6 +33,8 @@ pub const REMINDER_PATH: &str = "/v1/peer/reminders";
 pub const RECALL_PATH: &str = "/v1/peer/recalls";
 pub const RECALLED_PATH: &str = "/v1/peer/recalled";
 pub const SUMMARY_PATH: &str = "/v1/peer/summaries";
+pub const NOTICE_PATH: &str = "/v1/peer/notices";
+pub const NOTICE_CHECK_PATH: &str = "/v1/peer/notice-checks";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
 const ANSWER_BYTES_MAX: usize = 16 << 10;
 const FAILURES_LOGGED_MAX: usize = 16;
@@ -138,13 +140,13 @@ impl Courier {
     }
 
     /// Tries until the other adapter itself has answered, and says whether it has agreed.
-    async fn post(&self, path: &str, body: Bytes) -> bool {
+    pub async fn post(&self, path: &str, body: Bytes) -> bool {
         loop {
             match self.call(path, body.clone()).await {
                 Ok(Ok(())) => break self.note(None),
                 Ok(Err(Refusal { error, message, .. })) => {
                     // Most other calls only ask, and it is usual that there is nothing to be had.
-                    if path == DELIVERY_PATH {
+                    if [DELIVERY_PATH, NOTICE_PATH].contains(&path) {
                         self.note(Some(format!(
                             "it refuses a message: {}",
                             tame(&format!("{error}: {message}"))

@@ -10,6 +10,7 @@ use super::copy::{ESCAPE_BYTES_MAX, Part, essence};
 use super::date::{SettlementDate, zone_of};
 use super::frame::{Frame, TOTALS};
 use super::mention::{Mention, mentions};
+use super::notices::{Notice, Sort};
 use super::summary::Summary;
 use super::terms::{Heading, Terms};
 use super::xml::{self, Element, Rules};
@@ -35,6 +36,7 @@ pub enum Message {
     Enquiries(Vec<Mention>),
     /// A payee's pacs.002.
     Answers(Vec<Mention>),
+    Notice(Box<Notice>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -93,9 +95,15 @@ impl Instruction {
 pub fn decode(bytes: &[u8], rules: Rules, origin: &mut Origin) -> Result<Message> {
     let text = xml::to_text(bytes)?;
     let document = xml::parse(&text, rules)?;
-    let mut roots = document.descendants().filter_map(|node| Some((node, family_of(node)?)));
+    // Earlier releases knew no notices, and paid a payment beside one.
+    let sort_of = |node: Node| Sort::of(node.tag_name().name()).filter(|_| rules == Rules::Present);
+    let mut roots = document
+        .descendants()
+        .filter_map(|node| Some((node, family_of(node).or_else(|| Some(sort_of(node)?.family))?)));
     let unknown = || {
-        Kind::Malformed.because("the message is none of pacs.008, pacs.009, pacs.004, pacs.028 and pacs.002")
+        Kind::Malformed.because(
+            "the message is none of pacs.008, pacs.009, pacs.004, pacs.028, pacs.002, camt.056 and camt.029",
+        )
     };
     let (node, family) = roots.next().ok_or_else(unknown)?;
     let name = xml::namespace_of(node)
@@ -104,6 +112,10 @@ pub fn decode(bytes: &[u8], rules: Rules, origin: &mut Origin) -> Result<Message
         .filter(|name| name.starts_with(family) && name.len() <= ID_CHARACTERS_MAX);
     let root = Element(Some(node));
     *origin = Origin { id: id(root, "GrpHdr/MsgId")?, name: name.unwrap_or(family).into() };
+    if let Some(sort) = sort_of(node) {
+        require!(roots.next().is_none(), Malformed, "send one Document at a time");
+        return sort.read(root, &text, origin).map(|notice| Message::Notice(notice.into()));
+    }
     require!(!origin.id.is_empty(), Incomplete, "GrpHdr/MsgId is missing");
     require!(roots.next().is_none(), Malformed, "send one Document at a time");
     match family {

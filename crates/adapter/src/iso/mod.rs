@@ -21,6 +21,7 @@ mod keys;
 mod letters;
 mod mention;
 mod message;
+mod notices;
 mod old_peers;
 mod outbox;
 mod outgoing;
@@ -61,6 +62,7 @@ pub struct Iso {
     directory: directory::Directory,
     inbox: inbox::Inbox,
     outbox: outbox::Outbox,
+    notices: notices::Notices,
     for_callers: decoder::Decoder,
     /// Anybody may bring a delivery, so those have threads of their own.
     for_peers: decoder::Decoder,
@@ -88,6 +90,7 @@ impl Iso {
         Ok(Self {
             inbox: inbox::Inbox::open(data, config.keeping(), &directory.accounts())?,
             outbox: outbox::Outbox::open(data, config.keeping())?,
+            notices: notices::Notices::open(data, config.keeping())?,
             directory,
             for_callers: Default::default(),
             for_peers: Default::default(),

@@ -17,12 +17,14 @@ use utoipa_axum::routes;
 use super::acceptance::refuse_disputed;
 use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
 use super::courier::{
-    DELIVERY_PATH, DELIVERY_TYPE, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
+    DELIVERY_PATH, DELIVERY_TYPE, NOTICE_CHECK_PATH, NOTICE_PATH, RECALL_PATH, RECALLED_PATH,
+    REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
 };
 use super::frame::FRAME_BYTES_MAX;
 use super::keys::{Twin, twins};
 use super::mention::Mention;
 use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
+use super::notices::routes as notices;
 use super::old_peers::{BICS_PATH, OWNERSHIP_PATH};
 use super::recall::Copy;
 use super::status::{self, Status, Transaction};
@@ -48,10 +50,13 @@ pub fn routes() -> Routes {
         .routes(routes!(send_message))
         .routes(routes!(letters::get_inbox))
         .routes(routes!(letters::get_missing))
+        .routes(routes!(notices::get_notices))
         .routes(routes!(get_camt_053))
         .routes(routes!(get_camt_054))
         .route(DELIVERY_PATH, post(take_delivery))
         .route(REDELIVERY_PATH, post(take_redelivery))
+        .route(NOTICE_PATH, post(notices::take_notice))
+        .route(NOTICE_CHECK_PATH, post(notices::check_notice))
         .route(REMINDER_PATH, post(take_reminder))
         .route(RECALL_PATH, post(take_recall))
         .route(RECALLED_PATH, post(take_recalled))
@@ -60,13 +65,13 @@ pub fn routes() -> Routes {
         .route(OWNERSHIP_PATH, post(confirm_ownership))
 }
 
-/// Send a pacs.008, a pacs.009, a pacs.004, a pacs.028, or your pacs.002 as a payee.
+/// Send a pacs.008, a pacs.009, a pacs.004, a pacs.028, a camt.056, or your pacs.002 or camt.029 as a payee.
 ///
 /// After `PDNG`, an error or a lost answer, send the same message again.
 #[utoipa::path(post, path = "/v1/iso20022/messages", tag = "iso20022",
     request_body(content = String, content_type = "application/xml"),
     responses(
-        (status = 200, description = "A pacs.002 with the status of each transaction", body = String, content_type = "application/xml"),
+        (status = 200, description = "A pacs.002 with the status of each transaction, or for a camt an admi.007", body = String, content_type = "application/xml"),
         (status = 401, description = "The token is missing or wrong", body = Error),
         (status = "default", description = "A pacs.002 about the whole message", body = String, content_type = "application/xml"),
     ),
@@ -96,6 +101,13 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
                 .map(|(one, twin)| spawn(pay(adapter.clone(), caller.clone(), one, twin)))
                 .collect()
         }
+        Message::Notice(notice) => {
+            let sent = spawn(async move { adapter.in_time(adapter.send_notice(&caller, &notice)).await });
+            return match sent.await.expect("a task has panicked") {
+                Ok(is_delivered) => (XML, notices::acknowledgement(&origin, is_delivered)).into_response(),
+                Err(problem) => reject_whole(&origin, problem),
+            };
+        }
         Message::Enquiries(all) | Message::Answers(all) => all
             .into_iter()
             .map(|one| spawn(follow_up(adapter.clone(), caller.clone(), one, are_answers)))
@@ -109,12 +121,8 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
 }
 
 fn reject_whole(origin: &Origin, problem: Problem) -> Response {
-    (
-        problem.kind.status_code(),
-        Extension(problem.kind),
-        XML,
-        status::report(origin, &Status::of_unpaid(problem), &[]),
-    )
+    let (kind, report) = (problem.kind, status::report(origin, &Status::of_unpaid(problem), &[]));
+    (kind.status_code(), Extension(kind), kind.is_passive().then_some(Extension(Farewell)), XML, report)
         .into_response()
 }
 
@@ -234,7 +242,8 @@ async fn confirm_ownership(State(adapter): Shared, request: Request) -> Result<S
 #[utoipa::path(get, path = "/v1/iso20022/accounts/{account}/statement", tag = "iso20022",
     params(("account" = u32, Path, description = "One of your accounts"), Period),
     responses(
-        (status = 200, description = "The statement", body = String, content_type = "application/xml"),
+        (status = 200, description = "The statement", body = String, content_type = "application/xml",
+            headers(("switchyard-next" = String, description = "If `limit` has ended it early, the query for the next part"))),
         (status = "default", description = "No result", body = Error),
     ),
 )]
@@ -242,10 +251,12 @@ async fn get_camt_053(
     State(adapter): Shared,
     caller: Caller,
     Path(account): Path<AccountId>,
-    Query(Period { since, until }): Query<Period>,
+    Query(period): Query<Period>,
 ) -> Result<impl IntoResponse> {
-    let statement = adapter.statement(&caller, account, &since, until.as_deref()).await?;
-    Ok((XML, camt::statement(&statement, &adapter.ids_of(&statement.rows, &statement.placings).await?)))
+    let statement = period.statement(&adapter, &caller, account).await?;
+    let ids = adapter.ids_of(&statement.rows, &statement.placings).await?;
+    let next = period.rest(&statement).map(|query| [("switchyard-next", query)]);
+    Ok((XML, next, camt::statement(&statement, &ids, period.sequence)))
 }
 
 /// Follow an account's debits and credits, with a camt.054 for each page of its feed.

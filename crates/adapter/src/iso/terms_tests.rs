@@ -25,6 +25,7 @@ fn verdict(terms: &Result<Terms>) -> &'static str {
 fn verdicts(message: &str) -> Vec<&'static str> {
     match decode(message.as_bytes(), Rules::Present, &mut Origin::default()).unwrap() {
         Message::Payments(all) => all.iter().map(|one| verdict(&one.terms)).collect(),
+        Message::Notice(_) => unreachable!("a notice has no terms"),
         Message::Answers(mut all) | Message::Enquiries(mut all) => {
             refuse_disputed(&mut all, &Directory::default());
             all.iter().map(|one| if accepts(&one.status) { verdict(&one.terms) } else { "no" }).collect()

@@ -9,6 +9,7 @@ use crate::books::statement::{self as books, Standing};
 use crate::caller::Caller;
 use crate::http::{Error, Json, Path, Query, Shared};
 use crate::problem::Result;
+use crate::service::Adapter;
 use crate::time;
 
 #[derive(Serialize, ToSchema)]
@@ -57,6 +58,37 @@ pub struct Period {
     pub since: String,
     /// The first moment that is left out, which must have passed. By default it is now.
     pub until: Option<String>,
+    /// End the statement early if the period has more entries than this, which is at most 100,000. A first block is given whole.
+    pub limit: Option<usize>,
+    /// Your number for the statement, which it repeats.
+    pub sequence: Option<u32>,
+}
+
+impl Period {
+    pub async fn statement(
+        &self,
+        adapter: &Adapter,
+        caller: &Caller,
+        account: AccountId,
+    ) -> Result<books::Statement> {
+        adapter.statement(caller, account, &self.since, self.until.as_deref(), self.limit).await
+    }
+
+    /// The query for the rest of the period after this `part`.
+    pub fn rest(&self, part: &books::Statement) -> Option<String> {
+        let until = self
+            .until
+            .as_deref()
+            .and_then(|text| time::parse(text).ok())
+            .map(|until| format!("&until={}", time::show(until)));
+        let sequence = self.sequence.map(|number| format!("&sequence={}", number.saturating_add(1)));
+        let (since, limit) = (time::show(part.closing.time), self.limit.filter(|_| part.is_cut)?);
+        Some(format!(
+            "since={since}{}&limit={limit}{}",
+            until.unwrap_or_default(),
+            sequence.unwrap_or_default()
+        ))
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -74,13 +106,18 @@ pub struct Statement {
     opening: Position,
     closing: Position,
     entries: Vec<Entry>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sequence: Option<u32>,
+    /// If `limit` has ended it early, the query for the next part.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<String>,
 }
 
 /// Read a statement, whose entries are proved to lead from its opening balance to its closing one.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement", tag = "books",
     params(("account" = u32, Path, description = "One of your accounts"), Period),
     responses(
-        (status = 200, description = "The statement, of up to 100,000 entries", body = Statement),
+        (status = 200, description = "The statement, or with a `limit` its first part", body = Statement),
         (status = "default", description = "No result", body = Error),
     ),
 )]
@@ -88,10 +125,11 @@ pub async fn get_statement(
     State(adapter): Shared,
     caller: Caller,
     Path(id): Path<AccountId>,
-    Query(Period { since, until }): Query<Period>,
+    Query(period): Query<Period>,
 ) -> Result<Json<Statement>> {
-    let books::Statement { account, unit, opening, closing, rows, .. } =
-        adapter.statement(&caller, id, &since, until.as_deref()).await?;
+    let part = period.statement(&adapter, &caller, id).await?;
+    let next = period.rest(&part);
+    let books::Statement { account, unit, opening, closing, rows, .. } = part;
     let position = |Standing { time, height, money }| Position {
         time: time::show(time),
         height: height.0,
@@ -104,5 +142,7 @@ pub async fn get_statement(
         opening: position(opening),
         closing: position(closing),
         entries: rows.into_iter().map(|row| feed::Entry { row, unit }.into()).collect(),
+        sequence: period.sequence,
+        next,
     }))
 }

@@ -51,5 +51,5 @@ pub async fn promote(
     Json(PromotionOrder {}): Json<PromotionOrder>,
 ) -> Result<Json<Promotion>, Problem> {
     caller.require_operator()?;
-    Ok(Json(Promotion { ready: true, repeat: !adapter.in_time(adapter.promote()).await? }))
+    Ok(Json(Promotion { ready: true, repeat: !adapter.in_time(adapter.promote(&caller)).await? }))
 }

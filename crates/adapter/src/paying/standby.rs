@@ -17,7 +17,8 @@ use tokio::time::{sleep, timeout};
 use super::contest::Fences;
 use super::tenure::Phase;
 use crate::books::index::Index;
-use crate::problem::{Kind, Problem, Result};
+use crate::caller::Caller;
+use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 
 const LAST_TENURE: &str = "data/last-tenure";
@@ -134,18 +135,22 @@ impl Adapter {
     /// Returns once the adapter is proved to pay, and says whether it was a standby.
     ///
     /// One that is not warm stays a standby. It would otherwise depose the other adapter at some later time, when nobody expects it.
-    pub async fn promote(&self) -> Result<bool> {
+    pub async fn promote(&self, caller: &Caller) -> Result<bool> {
         let (mut phases, mut is_promoted) = (self.phase.subscribe(), false);
         loop {
             let phase = phases.borrow_and_update().clone();
             match phase {
                 // It may have been paused or cut off while another took over.
-                Phase::Paying(tenure) if self.lasts(&tenure, None).await? => return Ok(is_promoted),
+                Phase::Paying(tenure) if self.lasts(&tenure, None).await? => {
+                    return tenure.require_a_fence().map(|()| is_promoted);
+                }
                 _ if phase.awaits_promotion().is_some() && !is_promoted => {
                     self.require_warm().await.and(self.shutdown.require_running()).map_err(|problem| {
                         problem.kind.because(format!("the adapter stays a standby: {problem}"))
                     })?;
-                    tracing::info!("promoted");
+                    // The adapter may have been paused for long since the request came.
+                    require!(caller.is_waiting(), Unavailable, "the request's connection was closed");
+                    tracing::info!(caller = caller.name(), "promoted");
                     is_promoted = true;
                     self.leave_standby();
                     continue;

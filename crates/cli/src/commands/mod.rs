@@ -14,6 +14,7 @@ mod demo;
 mod directory;
 mod evidence;
 mod fence;
+mod find;
 mod genesis;
 mod hold;
 mod init;
@@ -27,6 +28,7 @@ mod operator;
 mod order;
 mod outcome;
 mod overseer;
+mod positions;
 mod promote;
 mod receipt;
 mod recover;
@@ -82,6 +84,8 @@ pub enum Command {
     Order(order::Args),
     Submit(submit::Args),
     Statement(statement::Args),
+    Positions(positions::Args),
+    Find(find::Args),
     Credits(credits::Args),
     Switch(switch::Args),
     Upgrade(upgrade::Args),
@@ -129,6 +133,8 @@ impl Command {
             Self::Order(args) => block_on(order::run(args)),
             Self::Submit(args) => block_on_threads(submit::threads(), submit::run(args)),
             Self::Statement(args) => block_on(statement::run(args, json)),
+            Self::Positions(args) => block_on(positions::run(args)),
+            Self::Find(args) => block_on(find::run(args)),
             Self::Credits(args) => block_on(credits::run(args, json)),
             Self::Switch(args) => block_on(switch::run(args)),
             Self::Upgrade(args) => block_on(upgrade::run(args)),

@@ -18,6 +18,7 @@ pub mod operations;
 pub mod order_file;
 pub mod payment;
 pub mod payment_file;
+pub mod period;
 pub mod receipts;
 pub mod registry;
 pub mod rows;

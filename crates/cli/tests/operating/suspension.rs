@@ -92,6 +92,8 @@ fn a_backup_of_version_4_with_an_earlier_loss_is_suspended_only_by_a_loss_of_ver
     assert_eq!(suspended(&doomed), json!([]));
     lose(&mut doomed);
     assert_eq!(suspended(&doomed), json!(ALL));
+    let status = doomed.run("status");
+    assert_eq!((status.exit, &status.json["state"]), (3, &json!("suspended")));
     assert_eq!(doomed.run("transfer --from 0 --to 1 --amount 1").json["status"], "paused");
     resume(&doomed, &[0]);
     doomed.pay(4);

@@ -22,7 +22,7 @@ pub fn run(
 ) -> Result<Report, Failure> {
     let (archive, newest) = (&offline.archive, offline.archive.tip().time);
     if until.is_some_and(|until| until <= since) {
-        return Err(super::empty_period());
+        return Err(crate::user::period::empty_period());
     }
     if until.unwrap_or(since) > newest {
         let message = format!(

@@ -2,6 +2,7 @@
 
 mod access;
 mod checkpoints;
+mod closing;
 mod crashes;
 mod history;
 mod iso;
@@ -11,6 +12,7 @@ mod iso_former;
 mod iso_marks;
 mod iso_mentions;
 mod iso_model;
+mod iso_notices;
 mod iso_owners;
 mod iso_salts;
 mod json;

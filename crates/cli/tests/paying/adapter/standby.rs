@@ -1,5 +1,8 @@
 //! When a standby takes over, and when it must not. `crashes` has callers pay meanwhile.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -60,6 +63,14 @@ fn a_promotion_that_was_refused_does_not_come_about_later() {
     net.processes.running().iter().for_each(|validator| net.processes.resume(*validator));
     await_warmth(&second);
     first.pay("one", &order(0, 1, "0.01")).json(200);
+
+    // Nor does one whose caller has given up on a paused standby.
+    signal(&second.process, Signal::STOP);
+    let request = "PUT /v1/promotion HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\ncontent-length: 2\r\n\r\n{}";
+    TcpStream::connect(&second.address).unwrap().write_all(request.as_bytes()).unwrap();
+    signal(&second.process, Signal::CONT);
+    (0..5).for_each(|_| _ = second.get("/v1/accounts/0").json(200));
+    await_warmth(&second);
 }
 
 #[test]

@@ -1,0 +1,126 @@
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use serde::Serialize;
+use switchyard_client::now;
+use switchyard_types::Digest;
+use tokio::time::{Instant, timeout_at};
+use utoipa::ToSchema;
+
+use super::message::NOTICE_BYTES_MAX;
+use super::store::{self, Cursor, Kept};
+use crate::caller::Caller;
+use crate::http::{BodyRule, Error, Json, Query, Shared};
+use crate::iso::courier::DELIVERY_TYPE;
+use crate::iso::message::Origin;
+use crate::iso::xml::Writer;
+use crate::json::Following;
+use crate::problem::{Kind, Result, require};
+use crate::time;
+
+static NOTICE: BodyRule = BodyRule::new(&[DELIVERY_TYPE], NOTICE_BYTES_MAX);
+static CHECK: BodyRule = BodyRule::new(&[DELIVERY_TYPE], size_of::<Digest>());
+
+/// A message from another bank about a settled payment between you.
+#[derive(Serialize, ToSchema)]
+struct Notice {
+    /// A message that comes again has the same one, at any of your adapters.
+    id: String,
+    /// The payment's UETR.
+    tag: String,
+    /// When this adapter took it.
+    time: String,
+    /// A camt.056 or a camt.029, as its sender has written it.
+    message: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct NoticePage {
+    notices: Vec<Notice>,
+    /// Give it as `after` to get the next page. An adapter that does not know it begins again with its oldest message.
+    cursor: String,
+}
+
+/// Fetch other banks' requests to cancel a payment, and their answers to yours.
+#[utoipa::path(get, path = "/v1/iso20022/notices", tag = "iso20022", params(Following), responses(
+    (status = 200, description = "The next messages, which are none only if no more have come", body = NoticePage),
+    (status = "default", description = "No result", body = Error),
+))]
+pub async fn get_notices(
+    State(adapter): Shared,
+    caller: Caller,
+    Query(query): Query<Following>,
+) -> Result<Json<NoticePage>> {
+    let (store, deadline) = (&adapter.iso.notices.store, Instant::now() + query.wait());
+    let read = |text: &str| {
+        text.split_once('-').and_then(|(number, stamp)| {
+            Some(Cursor { number: number.parse().ok()?, stamp: stamp.parse().ok()? })
+        })
+    };
+    let cursor = query.after.as_deref().map_or(Some(Cursor::default()), read);
+    let mut cursor =
+        cursor.ok_or_else(|| Kind::Malformed.because("`after` is not a cursor of these messages"))?;
+    let (mut commits, mut notices) = (store.writer.commits.clone(), Vec::new());
+    while notices.is_empty() {
+        commits.mark_unchanged();
+        let page = store.page(store::State::Received, cursor)?;
+        if page.is_empty() {
+            adapter.require_active()?;
+            if timeout_at(deadline, commits.changed()).await.is_err() {
+                break;
+            }
+        }
+        for (place, time, Kept { digest, account, tag, message }) in page {
+            cursor = place;
+            let notice =
+                Notice { id: digest.to_string(), tag: tag.to_string(), time: time::show(time), message };
+            notices.extend(caller.lists(account).then_some(notice));
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(Json(NoticePage { notices, cursor: format!("{}-{}", cursor.number, cursor.stamp) }))
+}
+
+pub async fn take_notice(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    let text = NOTICE.read(request).await?;
+    // The task keeps its claim until the notice is stored, even if the sender hangs up.
+    let received = tokio::spawn(async move { adapter.in_time(adapter.receive_notice(text)).await });
+    received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
+}
+
+pub async fn check_notice(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    let digest = CHECK
+        .read(request)
+        .await?
+        .try_into()
+        .map_err(|_| Kind::Malformed.because("a digest has 32 bytes"))?;
+    let has_sent = adapter.iso.notices.store.has_sent(Digest(digest))?;
+    if !has_sent {
+        adapter.require_active()?;
+    }
+    require!(has_sent, NotFound, "the adapter has sent no such message");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// An admi.007, since a pacs.002 would pass for the status of the payment.
+pub fn acknowledgement(origin: &Origin, is_delivered: bool) -> String {
+    let (code, words) = match is_delivered {
+        true => ("COMP", "The other bank's adapter has the message."),
+        false => ("PDNG", "The message is stored, and is delivered once the other bank's adapter answers."),
+    };
+    Writer::document("admi.007.001.01", "RctAck", |out| {
+        out.nest("MsgId", |out| {
+            out.leaf("MsgId", &hex::encode(rand::random::<[u8; 16]>()));
+            out.leaf("CreDtTm", &time::show(now()));
+        });
+        out.nest("Rpt", |out| {
+            out.nest("RltdRef", |out| {
+                out.leaf("Ref", &origin.id);
+                out.leaf("MsgNm", &origin.name);
+            });
+            out.nest("ReqHdlg", |out| {
+                out.leaf("StsCd", code);
+                out.leaf("Desc", words);
+            });
+        });
+    })
+}

@@ -1,0 +1,92 @@
+//! Requests to cancel a payment, and their answers.
+
+use serde_json::Value;
+
+use super::iso_banks::{A, B, Banks, C};
+use super::messages::{SETTLED, expect, message, send};
+use super::service::{Adapter, Http};
+use super::{eventually, start_net};
+use crate::fixture::Net;
+use crate::{OPENING, balance};
+
+const DELIVERED: &str = "<StsCd>COMP<";
+
+fn sample(kind: &str) -> String {
+    std::fs::read_to_string(format!("../adapter/samples/camt.{kind}.xml")).unwrap()
+}
+
+fn read(bank: &Http, cursor: &mut String) -> Vec<Value> {
+    let page = bank.get(&format!("/v1/iso20022/notices?after={cursor}")).json(200);
+    *cursor = page["cursor"].as_str().unwrap().into();
+    page["notices"].as_array().unwrap().iter().map(|notice| notice["message"].clone()).collect()
+}
+
+/// The first bank has paid the second the sample's 10.50.
+fn pay(net: &Net, banks: &Banks) -> [Adapter; 2] {
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    std::thread::scope(|scope| {
+        let paid = scope.spawn(|| send(&a, &message("008", 0)));
+        b.get("/v1/iso20022/inbox?wait=60").json(200);
+        expect(&send(&a, &sample("056")), "NOOR");
+        expect(&send(&b, &message("002", 0)), "<TxSts>ACSC<");
+        expect(&paid.join().unwrap(), SETTLED);
+    });
+    [a, b]
+}
+
+#[test]
+fn a_recall_names_a_settled_payment_of_its_sender_and_ends_in_a_refusal_or_a_return() {
+    let (net, banks) = (start_net(), Banks::new());
+    let ([a, b], c) = (pay(&net, &banks), banks.start(&net.folder, 2, "c"));
+    let (recall, refusal, [mut at_a, mut at_b]) =
+        (sample("056"), sample("029"), ["0-0"; 2].map(String::from));
+    let swapped = |text: &str| text.replace(A, "?!").replace(B, A).replace("?!", B);
+    for (sender, text, reason) in [
+        (&a, recall.replace("-000000000000", "-000000000001"), "NOOR"),
+        (&a, recall.replace(B, C), "NOOR"),
+        (&b, swapped(&recall), "NOOR"),
+        (&a, swapped(&refusal), "NOOR"),
+        (&b, recall.clone(), "AG01"),
+        (&c, recall.clone(), "AG01"),
+        (&a, recall.replace("10.50", "10.51"), "AM09"),
+        (&a, recall.replace(B, "ZZZZDEFF"), "RC01"),
+        (&a, recall.replace("OrgnlUETR", "OrgnlTxId"), "CH21"),
+        (&a, recall.replace("<TxInf>", "<OrgnlGrpInfAndCxl/><TxInf>"), "AG03"),
+        (&a, recall.replace("<TxInf>", "<TxInf/><TxInf>"), "FF01"),
+    ] {
+        expect(&send(sender, &text), &format!("<Cd>{reason}<"));
+    }
+    // Anybody can reach a bank's adapter, and read a UETR from the chain.
+    let stranger = b.with("content-type", "application/octet-stream");
+    stranger.call("POST", "/v1/peer/notices", recall.as_bytes()).unwrap().fails(403, "forbidden");
+    assert!(read(&b, &mut at_b).is_empty());
+
+    (0..2).for_each(|_| expect(&send(&a, &recall), DELIVERED));
+    assert_eq!(read(&b, &mut at_b), [&*recall]);
+    expect(&send(&b, &refusal), DELIVERED);
+    assert_eq!(read(&a, &mut at_a), [refusal]);
+    assert_eq!(balance(&net.folder, 1), OPENING + 1050);
+
+    let again = |number: u32| recall.replace("C-56", &format!("C-{number}"));
+    (1..16).for_each(|number| expect(&send(&a, &again(number)), DELIVERED));
+    expect(&send(&a, &again(16)), "at most 16");
+    assert_eq!(read(&b, &mut at_b).len(), 15);
+    expect(&send(&b, &message("004", 0)), SETTLED);
+    assert_eq!(balance(&net.folder, 1), OPENING);
+}
+
+#[test]
+fn a_recall_outlasts_both_adapters_and_its_repeat_mends_a_lost_database() {
+    let (net, banks) = (start_net(), Banks::new());
+    let ([a, b], recall, mut cursor) = (pay(&net, &banks), sample("056"), "0-0".to_string());
+    drop(b);
+    expect(&send(&a, &recall), "<StsCd>PDNG<");
+    drop(a);
+    let (a, b) = (banks.start(&net.folder, 0, "a"), banks.start(&net.folder, 1, "b"));
+    assert_eq!(eventually(|| read(&b, &mut cursor).pop()), recall);
+
+    drop(b);
+    let b = banks.start(&net.folder, 1, "new");
+    expect(&send(&a, &recall), DELIVERED);
+    assert_eq!(read(&b, &mut cursor), [recall]);
+}
