@@ -21,6 +21,17 @@ So the safety argument is unchanged, and the two adapters never talk. An adapter
 | A restart with `--standby` | Always wait | Every restart of the paying adapter would need an operator, and without the option a restarted first one deposes its successor. |
 | | Go on if the fences are still its own | Chosen. Its note also covers the folder's inode and birth, and the machine's name, since the manual has standbys begin as copies. |
 
+## How long it takes
+
+Sixteen callers paid while the paying adapter was killed and its standby promoted by the command, eight times on each network. The times run from the kill, and include the command's start. They are of a release build on a shared machine.
+
+| Network | Until the command returns | Until a new payment has settled |
+|---|---|---|
+| Four validators, with no delay | 40 to 48 ms | 54 to 61 ms |
+| Seven validators in the five regions of `wan5.toml` | 653 to 737 ms | 760 to 843 ms |
+
+The adapter had 7 keys. One with thousands takes longer to raise its fences, and none was timed.
+
 ## What it costs
 
 A promotion that comes between a restarted adapter's look at the fences and its raise is overtaken by that raise. The promoted one then says `superseded`, and exactly one pays.

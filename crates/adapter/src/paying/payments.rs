@@ -128,10 +128,9 @@ impl Adapter {
                 Unavailable,
                 "the request's connection was closed before it was signed"
             );
-            let Transfer { from, to, .. } = line.transfer;
-            tracing::info!(target: "payment", caller = caller.name(), %key, from = from.0, to = to.0, "signing");
-            if let Some(Included { booked, receipt }) =
-                self.send(tenure, signing_key, line.clone(), &conditions, claims, &mut signings).await?
+            if let Some(Included { booked, receipt }) = self
+                .send(caller, (tenure, signing_key), line.clone(), &conditions, claims, &mut signings)
+                .await?
             {
                 if booked.outcome == Outcome::Paused {
                     let cause = Box::pin(self.client.explain_pause(line.as_ref())).await;
@@ -161,6 +160,7 @@ impl Adapter {
             let (key, since) = self.key_for(caller, from).await?;
             match since {
                 _ if !self.is_fenced(&tenure, key, from).await? => {}
+                _ if !self.has_fence_of(&tenure, key, from).await? => {}
                 Some(height) if !self.reach_key(tenure.generation, from, key, height).await? => {
                     if self.client.generation() != tenure.generation {
                         tenure.ended().await;

@@ -18,6 +18,7 @@ mod find;
 mod genesis;
 mod hold;
 mod init;
+mod institution;
 mod issue;
 mod keygen;
 mod member;
@@ -33,6 +34,7 @@ mod promote;
 mod receipt;
 mod recover;
 mod redeem;
+mod sample_banks;
 mod statement;
 mod status;
 mod stop;
@@ -46,6 +48,7 @@ mod verify;
 
 use tokio::runtime::Builder;
 
+pub use self::order::OrderOptions;
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -81,6 +84,7 @@ pub enum Command {
     Operator(operator::Args),
     Member(member::Args),
     Overseer(overseer::Args),
+    Institution(institution::Args),
     Order(order::Args),
     Submit(submit::Args),
     Statement(statement::Args),
@@ -130,6 +134,7 @@ impl Command {
             Self::Operator(args) => block_on(operator::run(args)),
             Self::Member(args) => block_on(member::run(args)),
             Self::Overseer(args) => block_on(overseer::run(args)),
+            Self::Institution(args) => block_on(institution::run(args)),
             Self::Order(args) => block_on(order::run(args)),
             Self::Submit(args) => block_on_threads(submit::threads(), submit::run(args)),
             Self::Statement(args) => block_on(statement::run(args, json)),

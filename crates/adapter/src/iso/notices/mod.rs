@@ -96,7 +96,7 @@ impl Adapter {
 
     /// Makes sure that the chain has the notice's payment, and that the caller acts for this `bank`. It gives that bank's account.
     async fn party_to(&self, caller: &Caller, notice: &Notice, bank: &str) -> Result<AccountId> {
-        let (directory, Notice { sender, receiver, uetr, .. }) = (&self.iso.directory, notice);
+        let (directory, Notice { sender, receiver, uetr, .. }) = (&self.iso.directory(), notice);
         let [payer, payee] = if notice.sort.is_from_payer { [sender, receiver] } else { [receiver, sender] };
         [payer, payee].into_iter().try_for_each(|name| directory.bank(name).map(drop))?;
         let mut present = Vec::from_iter(directory.accounts());
@@ -136,7 +136,7 @@ impl Adapter {
     }
 
     fn courier_to(&self, bank: &str) -> Result<Arc<Courier>> {
-        let courier = self.iso.directory.bank(bank)?.courier.clone();
+        let courier = self.iso.directory().bank(bank)?.courier.clone();
         courier.ok_or_else(|| Kind::UnknownBank.because(format!("{bank:.40} has no adapter")))
     }
 

@@ -5,6 +5,7 @@ mod checkpoints;
 mod closing;
 mod crashes;
 mod history;
+mod institutions;
 mod iso;
 mod iso_banks;
 mod iso_delivery;
