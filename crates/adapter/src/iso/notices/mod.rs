@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 pub use self::message::{Notice, Sort};
 use self::store::{Cursor, Kept, State, Store};
 use super::courier::{Courier, NOTICE_CHECK_PATH, NOTICE_PATH};
+use super::directory::Bank;
 use super::message::Message;
 use super::outgoing::DELIVERY_WAIT;
 use super::xml::Rules;
@@ -96,6 +97,7 @@ impl Adapter {
 
     /// Makes sure that the chain has the notice's payment, and that the caller acts for this `bank`. It gives that bank's account.
     async fn party_to(&self, caller: &Caller, notice: &Notice, bank: &str) -> Result<AccountId> {
+        self.look_for_records().await?;
         let (directory, Notice { sender, receiver, uetr, .. }) = (&self.iso.directory(), notice);
         let [payer, payee] = if notice.sort.is_from_payer { [sender, receiver] } else { [receiver, sender] };
         [payer, payee].into_iter().try_for_each(|name| directory.bank(name).map(drop))?;
@@ -136,8 +138,10 @@ impl Adapter {
     }
 
     fn courier_to(&self, bank: &str) -> Result<Arc<Courier>> {
-        let courier = self.iso.directory().bank(bank)?.courier.clone();
-        courier.ok_or_else(|| Kind::UnknownBank.because(format!("{bank:.40} has no adapter")))
+        let directory = self.iso.directory();
+        let Bank { courier, dispute, .. } = directory.bank(bank)?;
+        dispute.iter().try_for_each(|dispute| Err(Kind::Unavailable.because(dispute)))?;
+        courier.clone().ok_or_else(|| Kind::UnknownBank.because(format!("{bank:.40} has no adapter")))
     }
 
     async fn keep_notice(&self, kept: Kept, state: State) -> Result<()> {
@@ -157,7 +161,10 @@ impl Adapter {
         let begin = || {
             let (sender, verdict) = watch::channel(None);
             tokio::spawn(async move {
-                let is_taken = adapter.deliver_notice(&kept).await.unwrap_or(false);
+                let delivered = adapter.deliver_notice(&kept).await;
+                let is_taken = delivered
+                    .inspect_err(|problem| tracing::warn!("a message is given up: {problem}"))
+                    .unwrap_or(false);
                 // If this fails, the next start only delivers it again.
                 adapter.iso.notices.store.writer.write((kept, State::Sent)).await.ok();
                 adapter.iso.notices.under_way.lock().remove(&digest);
@@ -170,11 +177,21 @@ impl Adapter {
 
     async fn deliver_notice(&self, kept: &Kept) -> Result<bool> {
         let notice = self.read_notice(kept.message.clone()).await?;
-        // The receiver's question comes to the adapter that pays.
-        while self.tenure().await.is_err() {
-            sleep(RETRY_PAUSE).await;
+        let post = || async {
+            // The receiver's question comes to the adapter that pays.
+            self.tenure().await?;
+            self.await_records().await?;
+            Result::<_>::Ok(
+                self.courier_to(&notice.receiver)?.post(NOTICE_PATH, notice.text.clone().into()).await,
+            )
+        };
+        // Each try takes the bank's address anew.
+        loop {
+            match self.in_time(post()).await {
+                Err(problem) if !problem.kind.is_refusal() => sleep(RETRY_PAUSE).await,
+                verdict => return verdict,
+            }
         }
-        Ok(self.courier_to(&notice.receiver)?.post(NOTICE_PATH, notice.text.into()).await)
     }
 
     /// Goes on with the deliveries that an earlier run has not finished.
