@@ -9,7 +9,7 @@ from pathlib import Path
 WARM_UP_SECONDS = 5
 # Between two runs, for stopping the processes and removing their data.
 PAUSE_SECONDS = 4
-FAULTS = ("kill", "freeze", "stutter", "restart", "wipe")
+FAULTS = ("kill", "freeze", "stutter", "restart", "drain", "wipe")
 
 
 @dataclass(frozen=True)
@@ -70,13 +70,16 @@ CASES = {
     "stutter": replace(NIGHT, fault="stutter", fault_at=0, victims="0+1+2+3+4"),
     "restart": replace(NIGHT, fault="restart", victims="3", seconds=60, tail=120),
     "restart-16": replace(NIGHT, fault="restart", victims=SIXTEEN, seconds=60, tail=120),
+    # These are planned restarts, by SIGTERM.
+    "drain": replace(NIGHT, fault="drain", victims="leader", seconds=60, tail=120),
+    "drain-16": replace(NIGHT, fault="drain", victims=SIXTEEN, seconds=60, tail=120),
     # This needs `switchyard-drill` beside the build, as BUILD-drill.
     "liars": replace(NIGHT, liar="scheme", victims=SIXTEEN, bench="--busy-members=3-4"),
     "retire": replace(NIGHT, command="member+now+--retire=48"),
     # This needs a build with the feature `trial-release`.
     "rolling": replace(
         NIGHT,
-        fault="restart",
+        fault="drain",
         victims="all",
         stagger=3.0,
         later_env="SWITCHYARD_TRIAL_RELEASE=1",

@@ -99,6 +99,12 @@ pub struct Failure {
     is_logged: bool,
 }
 
+impl Display for Failure {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.message.fmt(out)
+    }
+}
+
 impl Failure {
     pub fn new(exit: Exit, code: &'static str, message: impl Display) -> Self {
         Self { exit, code, message: message.to_string(), fields: Map::new(), is_logged: false }
@@ -142,6 +148,10 @@ impl Failure {
 
     pub fn is_conflict(&self) -> bool {
         self.code == "conflict"
+    }
+
+    pub fn message(&self) -> &str {
+        &self.message
     }
 
     pub fn exit(&self) -> Exit {

@@ -11,12 +11,14 @@ pub(crate) fn suspension_text(account: AccountId, keeper: ValidatorId) -> String
 }
 
 impl Client {
-    /// The members that have yet to resume their accounts after an accepted loss.
+    /// The members that have yet to resume after an accepted loss, as keepers of accounts or as the overseer.
     pub async fn suspended_members(&self) -> Result<ValidatorSet, Error> {
-        match self.latest_header().await?.suspended() {
-            none if none.is_empty() => Ok(none),
-            suspended => Ok(self.roster().await?.keepers(suspended)),
-        }
+        let latest = self.latest_header().await?;
+        let keepers = match latest.suspended() {
+            none if none.is_empty() => none,
+            suspended => self.roster().await?.keepers(suspended),
+        };
+        Ok(keepers.iter().chain(latest.registry().awaited).collect())
     }
 
     /// Those of `accounts` that are suspended, each with the member that must resume it.
@@ -24,13 +26,21 @@ impl Client {
         &self,
         accounts: &[AccountId],
     ) -> Result<Vec<(AccountId, ValidatorId)>, Error> {
-        let suspended = self.latest_header().await?.suspended();
+        let latest = self.latest_header().await?;
+        if let Some(overseer) = latest.registry().awaited {
+            return Ok(accounts.iter().map(|id| (*id, overseer)).collect());
+        }
+        let suspended = latest.suspended();
         if suspended.is_empty() || accounts.is_empty() {
             return Ok(Vec::new());
         }
         let (roster, read) = (self.roster().await?, self.accounts(accounts, None, Proofs::Checked).await?);
-        let waiting = accounts.iter().zip(read.accounts).filter(|(_, its)| suspended.contains(its.member));
-        Ok(waiting.filter_map(|(id, its)| Some((*id, roster.keeper(its.member)?))).collect())
+        let registry = if latest.has_institutions() { self.registry().await? } else { Default::default() };
+        let member_of =
+            |its: Account| registry.open_record(its.institution).map_or(its.member, |its| its.sponsor);
+        let waiting = accounts.iter().zip(read.accounts.into_iter().map(member_of));
+        let waiting = waiting.filter(|(_, member)| suspended.contains(*member));
+        Ok(waiting.filter_map(|(id, member)| Some((*id, roster.keeper(member)?))).collect())
     }
 
     /// Says in words whom a `line` with the outcome `paused` waits for.

@@ -6,7 +6,7 @@
 //! | `consensus` | the engine, and the links to the peers |
 //! | `connector` | dials, accepts and authenticates peers |
 //! | `verifier` | checks the signatures in peers' batches |
-//! | `executor` | runs the ledger |
+//! | `preparer`, `executor`, `hasher` | decode a proposal, decide its outcomes, and hash its blocks |
 //! | `log` | appends and syncs |
 //! | `chores` | the mark, snapshots, their download, and pruning |
 //! | `history` | answers peers from disk |
@@ -28,8 +28,6 @@ mod folder;
 mod fork;
 mod founding;
 mod interposer;
-mod last_words;
-mod listen;
 mod mailbox;
 mod monitor;
 pub mod observer;
@@ -49,13 +47,12 @@ mod withdrawals;
 mod workers;
 
 pub use config::*;
-pub use descriptors::allow_many_files;
 pub use error::NodeError;
 pub use folder::{FirstSetUp, has_mark, set_up};
 pub use interposer::{Direct, Interposer};
-pub use last_words::has_logged_stop;
-pub use listen::listen;
 pub use monitor::allocations::Counting;
 pub use release::{MINIATURE_VARIABLE, TRIAL_VARIABLE, is_miniature, release};
 pub use start::{run, run_with};
+pub use switchyard_server::files::allow_many_files;
+pub use switchyard_server::listen;
 pub use switchyard_transport::{Wan, WanError};

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use switchyard_client::{Confirmation, now};
 use switchyard_types::limits::REFERENCE_BYTES_MAX;
 use switchyard_types::*;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::courier::Courier;
 use super::incoming::{Delivery, Redelivery};
@@ -24,6 +24,7 @@ use crate::books::proof::Proof;
 use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::money::Unit;
+use crate::monitor::Stage;
 use crate::paying::claims::Subject;
 use crate::paying::payments::{Conditions, Paid};
 use crate::problem::{Kind, Problem, Result, require};
@@ -71,7 +72,15 @@ impl Adapter {
         caller: &Caller,
         instruction: &Instruction,
     ) -> Result<Status> {
-        match self.pay_for(caller, instruction).await {
+        self.await_records().await?;
+        let directory = self.iso.directory();
+        let mut paid = self.pay_for(caller, instruction).await;
+        if paid.as_ref().is_err_and(|its| its.kind.is_refusal())
+            && self.has_newer_directory(&directory).await?
+        {
+            paid = Box::pin(self.pay_for(caller, instruction)).await;
+        }
+        match paid {
             Err(problem) if problem.kind.is_refusal() => self.refuse(caller, instruction, problem).await,
             paid => self.see_through(instruction, paid?).await,
         }
@@ -93,9 +102,9 @@ impl Adapter {
             None => {
                 is_known?;
                 require!(
-                    instruction.ids.uetr.is_some() || !self.iso.directory.is_empty(),
+                    instruction.ids.uetr.is_some() || !self.iso.directory().is_empty(),
                     Unknown,
-                    "the adapter has no directory.toml, so it cannot look a TxId up"
+                    "the adapter has no directory.toml and knows no institution, so it cannot look a TxId up"
                 );
                 for other in self.other_payments(instruction, &precedents).await? {
                     if !other.is_rejected() {
@@ -111,7 +120,7 @@ impl Adapter {
     async fn await_precedents(&self, instruction: &Instruction) -> Result<()> {
         self.tenure().await?;
         self.require_days_of(instruction).await?;
-        for identity in instruction.identities(&self.iso.directory) {
+        for identity in instruction.identities(&self.iso.directory()) {
             let _claim = self.claims.take(Subject::Key(identity.key)).await?;
             self.outlast_strays(identity.key).await?;
         }
@@ -120,7 +129,7 @@ impl Adapter {
 
     /// Pays unless the message has been paid.
     async fn pay_for(self: &Arc<Self>, caller: &Caller, instruction: &Instruction) -> Result<Paid> {
-        let (directory, Summary { payer, currency, .. }) = (&self.iso.directory, &instruction.summary);
+        let (directory, Summary { payer, currency, .. }) = (&self.iso.directory(), &instruction.summary);
         let is_due = instruction.date.is_none_or(|date| date.start <= now());
         require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
         self.require_payable(instruction)?;
@@ -141,6 +150,7 @@ impl Adapter {
             }
             is_known?;
             self.require_unused(caller, instruction, &precedents).await?;
+            caller.require_may_pay(instruction.amount, unit)?;
             let is_judged = || Ok(precedents.include(&look(&self.index)?));
             let paid = self.pay_new(caller, instruction, unit, &is_judged).await;
             if paid.as_ref().is_ok_and(|paid| !paid.is_repeat) || is_judged()? {
@@ -157,8 +167,14 @@ impl Adapter {
         unit: Unit,
         is_judged: &(dyn Fn() -> Result<bool> + Sync),
     ) -> Result<Paid> {
-        let (directory, is_version_5) = (&self.iso.directory, self.has_left_0_8_behind().await?);
+        let (directory, is_version_5) = (&self.iso.directory(), self.has_left_0_8_behind().await?);
         let accounts = instruction.accounts(directory)?;
+        let [payer, payee] = [directory.bank(&instruction.payer)?, directory.bank(&instruction.payee)?];
+        if let Some(dispute) = payer.dispute.as_ref().or(payee.dispute.as_ref()) {
+            return Err(Kind::Unavailable.because(dispute));
+        }
+        let is_unheard = instruction.form == Form::Instant && payee.is_signed_off;
+        require!(!is_unheard, SignedOff, "{} is signed off, and takes no instant payments", payee.bic);
         let (identity, original) = match instruction.form {
             Form::Return(_) => {
                 self.original_of(instruction).await.map(|(identity, its)| (identity, Some(its)))?
@@ -243,9 +259,11 @@ impl Adapter {
             )
             .await?;
         }
+        let began = Instant::now();
         let deliver = async {
-            let courier = self.iso.directory.courier(&instruction.payee, first.line.transfer.to)?;
-            self.deliver(courier, first, receipt.as_deref(), instruction.envelope()).await
+            let courier = self.iso.directory().courier(&instruction.payee, first.line.transfer.to)?;
+            let is_taken = self.deliver(&courier, first, receipt.as_deref(), instruction.envelope()).await;
+            is_taken.inspect(|_| _ = self.monitor.end(Stage::Delivery, began))
         };
         match (payment.state(), first.placed_hold()) {
             (State::Held, Some((hold, _))) => {
@@ -253,6 +271,7 @@ impl Adapter {
                     end = self.await_end(hold) => end?,
                     never = deliver.then(|_| pending()) => never,
                 });
+                self.monitor.end(Stage::Answer, began);
             }
             // The payee's inbox may have dropped an older letter, and would take it for a new one.
             (State::Settled { .. }, None) if first.height > self.index.span()?.base => {

@@ -17,6 +17,7 @@ mod fence;
 mod genesis;
 mod hold;
 mod init;
+mod institution;
 mod issue;
 mod keygen;
 mod member;
@@ -26,11 +27,15 @@ mod old_names;
 mod operator;
 mod order;
 mod outcome;
+mod overseer;
+mod promote;
 mod receipt;
 mod recover;
 mod redeem;
+mod sample_banks;
 mod statement;
 mod status;
+mod stop;
 mod submit;
 mod switch;
 mod testnet;
@@ -41,6 +46,7 @@ mod verify;
 
 use tokio::runtime::Builder;
 
+pub use self::order::OrderOptions;
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -50,6 +56,7 @@ pub enum Command {
     Demo(demo::Args),
     Testnet(testnet::Args),
     Node(node::Args),
+    Stop(stop::Args),
     Observer(observer::Args),
     Status(status::Args),
     Bench(Box<bench::Args>),
@@ -74,6 +81,8 @@ pub enum Command {
     Validator(validator::Args),
     Operator(operator::Args),
     Member(member::Args),
+    Overseer(overseer::Args),
+    Institution(institution::Args),
     Order(order::Args),
     Submit(submit::Args),
     Statement(statement::Args),
@@ -96,6 +105,7 @@ impl Command {
             Self::Demo(args) => block_on(demo::run(args)),
             Self::Testnet(args) => block_on(testnet::run(args, json)),
             Self::Node(args) => node::run(args),
+            Self::Stop(args) => block_on(stop::run(args)),
             Self::Observer(args) => observer::run(args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Bench(args) => bench::run(*args),
@@ -119,6 +129,8 @@ impl Command {
             Self::Validator(args) => block_on(validator::run(args)),
             Self::Operator(args) => block_on(operator::run(args)),
             Self::Member(args) => block_on(member::run(args)),
+            Self::Overseer(args) => block_on(overseer::run(args)),
+            Self::Institution(args) => block_on(institution::run(args)),
             Self::Order(args) => block_on(order::run(args)),
             Self::Submit(args) => block_on_threads(submit::threads(), submit::run(args)),
             Self::Statement(args) => block_on(statement::run(args, json)),

@@ -165,10 +165,12 @@ impl Summary {
         );
         if let [Outcome::Opened(account)] = outcomes {
             json["account"] = json!(account);
-            let _ = match action {
-                Some(Action::Member {
-                    order: MemberOrder::OpenAccounts { count: count @ 2.., .. }, ..
-                }) => {
+            let opened = match action {
+                Some(Action::Member { member, order }) => order.opened(*member, outcomes[0]),
+                _ => None,
+            };
+            let _ = match opened.map(|(numbers, _)| numbers.end.0 - numbers.start.0) {
+                Some(count @ 2..) => {
                     (json["count"], json["last_account"]) = (json!(count), json!(account.0 + (count - 1)));
                     writeln!(text, "accounts {account} to {}", json["last_account"])
                 }
@@ -266,6 +268,17 @@ fn describe(action: &Action, lines: &[ShownLine], outcomes: &[Outcome]) -> Strin
         Action::Transfers(_) | Action::Lines(_) => {
             lines.iter().take(LINES_SHOWN_MAX).map(ShownLine::text).collect()
         }
+        Action::Account { account, order: AccountOrder::SIGN_OFF } => {
+            vec![format!("account {account} signs its institution off")]
+        }
+        Action::Account { account, order: AccountOrder::SIGN_ON } => {
+            vec![format!("account {account} signs its institution on")]
+        }
+        Action::Account { account, order: AccountOrder::RaiseFence { number } }
+            if INSTITUTION_FENCES.contains(number) =>
+        {
+            vec![format!("account {account} raises its institution's fence to {number}")]
+        }
         Action::Account { account, order: AccountOrder::RaiseFence { number } } => {
             vec![format!("account {account} raises its key's fence to {number}")]
         }
@@ -302,6 +315,7 @@ pub fn describe_order(order: &MemberOrder) -> String {
             format!("submits the motion to {}", describe_membership_motion(&approved.motion))
         }
         MemberOrder::PostContact(contact) => format!("posts {}", describe_contact(contact)),
+        MemberOrder::Registry(order) => super::registry::describe_registry_order(order),
         MemberOrder::ImportNames(_) => "import the old names".into(),
         MemberOrder::SetCurrency(approved) => {
             format!("submits the motion to {}", describe_currency_motion(&approved.motion))

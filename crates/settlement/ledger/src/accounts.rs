@@ -63,7 +63,9 @@ impl Accounts {
                 {
                     let link = keys.add(key);
                     read.0.push(balance.to_le_bytes());
-                    read.1.push(HolderCell { link, member, currency, frozen, has_reserve: false }.bytes());
+                    let holder =
+                        HolderCell { link, member, currency, frozen, has_reserve: false, institution: None };
+                    read.1.push(holder.bytes());
                 }
             };
             parallel::beside(read_more, || {
@@ -146,14 +148,21 @@ impl Accounts {
         self.holders.set(id.0, HolderCell { link, has_reserve, ..holder }.bytes());
     }
 
-    /// Pulls the accounts into the cache, and the keys of the `actors`. These loads overlap, unlike those of the real work.
-    pub fn warm(&self, actors: &[AccountId], others: &[AccountId]) {
-        for id in actors.iter().chain(others).filter(|id| id.0 < self.count) {
+    /// Starts to pull the account's own cells into the cache.
+    #[inline]
+    pub fn warm_cells(&self, id: AccountId) {
+        if id.0 < self.count {
             prefetch(self.holders.get(id.0));
             prefetch(self.balances.get(id.0));
         }
-        let holders = actors.iter().filter_map(|actor| self.holder(*actor));
-        holders.for_each(|holder| prefetch(self.keys.slots.column.get(self.reserve(holder).key)));
+    }
+
+    /// The same for its key, a while later.
+    #[inline]
+    pub fn warm_key(&self, id: AccountId) {
+        if let Some(holder) = self.holder(id) {
+            prefetch(self.keys.slots.column.get(self.reserve(holder).key));
+        }
     }
 
     /// No money moves in any other way.
@@ -170,9 +179,15 @@ impl Accounts {
     }
 
     /// Opens `count` empty accounts like this one, and returns the first.
-    pub fn open(&mut self, Account { member, key, frozen, currency, .. }: Account, count: u32) -> AccountId {
-        let (first, link) = (self.count, self.keys.adopt(key, count, member));
-        let holder = HolderCell { link, member, currency, frozen, has_reserve: false }.bytes();
+    pub fn open(&mut self, account: Account, count: u32) -> AccountId {
+        self.open_by(account.member, account, count)
+    }
+
+    /// The same, where a new key counts against `sponsor`.
+    pub fn open_by(&mut self, sponsor: ValidatorId, account: Account, count: u32) -> AccountId {
+        let Account { member, key, frozen, currency, institution, .. } = account;
+        let (first, link) = (self.count, self.keys.adopt(key, count, sponsor));
+        let holder = HolderCell { link, member, currency, frozen, has_reserve: false, institution }.bytes();
         self.count += count;
         for number in first..self.count {
             self.balances.append(number, [0; 8]);

@@ -3,6 +3,9 @@
 //! The [`Ledger`] runs ahead of the decision and can undo whatever is not committed. Reads and snapshots
 //! see committed state only. It starts no threads, has no clock, reads a disk only through a [`Shelf`] of old names, and
 //! every result is a function of the chain.
+//!
+//! An execution has three stages, which may run on three threads: [`Preparer::prepare`], [`Ledger::decide`] and
+//! [`Decided::finish`]. Only the second needs the ledger.
 
 mod account_orders;
 mod accounts;
@@ -11,21 +14,26 @@ mod application;
 mod column;
 mod currencies;
 mod cutter;
+mod delta;
 mod entries;
 mod genesis;
 mod governance;
+mod hashing;
 mod holds;
 mod import;
 mod index;
 mod inherit;
+mod institutions;
 mod junk;
 mod key_changes;
 mod keys;
 mod ledger;
 mod lines;
+mod lookahead;
 mod members;
 mod memo;
 mod names;
+mod oversight;
 mod pages;
 mod prepare;
 mod reads;
@@ -40,9 +48,12 @@ mod snapshot;
 mod state;
 mod suspension;
 mod tables;
+mod versions;
 
+pub use delta::{Changes, Delta, DeltaBase, DeltaMaker};
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
+pub use hashing::Decided;
 pub use import::Import;
 pub use inherit::Inheritance;
 pub use ledger::Ledger;
@@ -50,6 +61,7 @@ pub use names::{
     BookRecord, CutRecord, Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameReader, Names, Recall,
     Shelf, Shelved, Unreadable, Wanted, end_key, fate_by_name, name_key, rival_key,
 };
+pub use prepare::{Prepared, Preparer};
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;
 pub use replay::{FollowedAccounts, Replay};

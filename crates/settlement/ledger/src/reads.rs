@@ -10,7 +10,6 @@ use crate::Ledger;
 use crate::memo::id_key;
 use crate::names::{BookRecord, NamePage, Names, Recall, Unreadable};
 use crate::register::Key;
-use crate::state::Version;
 use crate::tables::Later;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,20 +114,25 @@ impl Ledger {
         Ok(Reading {
             height,
             account,
-            proof: AccountProof::Tables { summary: self.version(height).summary, leaves },
+            proof: AccountProof::Tables { summary: self.version(height).summary(), leaves },
         })
     }
 
     /// The currencies at a recent height, by number, within their proof.
     pub fn currencies(&self, height: Height) -> Result<CurrenciesProof, ReadError> {
         self.check_readable(height)?;
-        let Version { summary, outline, .. } = self.version(height);
-        Ok(CurrenciesProof { summary: *summary, currencies: outline.currencies.to_vec() })
+        let version = self.version(height);
+        Ok(CurrenciesProof { summary: version.summary(), currencies: version.outline.currencies.to_vec() })
     }
 
     /// The roster at a recent height.
     pub fn roster_at(&self, height: Height) -> Result<Arc<Roster>, ReadError> {
         self.check_readable(height).map(|()| self.version(height).outline.added.members.roster.clone())
+    }
+
+    /// The registry at a recent height.
+    pub fn registry_at(&self, height: Height) -> Result<Arc<Registry>, ReadError> {
+        self.check_readable(height).map(|()| self.version(height).outline.added.members.registry.clone())
     }
 
     /// The record of a hold, a deal or a [share](share_id) at a recent height, with its proof. None if it has not
@@ -139,7 +143,7 @@ impl Ledger {
         Ok(self.state.holds.find(id).map(|found| found.cell).into_iter().chain(former).find_map(|cell| {
             let record = self.record_at(cell, height).filter(|record| record.id == *id)?;
             let leaf = self.prove(Table::Holds, cell, height);
-            Some((record, HoldProof { summary: self.version(height).summary, cell, leaf }))
+            Some((record, HoldProof { summary: self.version(height).summary(), cell, leaf }))
         }))
     }
 

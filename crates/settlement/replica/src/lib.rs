@@ -9,6 +9,7 @@ mod archive;
 mod bookmark;
 mod chores;
 mod custody;
+mod delta;
 mod deputy;
 mod download;
 mod executor;
@@ -38,7 +39,7 @@ pub use chores::Chores;
 pub use custody::Custody;
 pub use deputy::Deputy;
 pub use download::{ASKS_PER_SOURCE_MAX, DownloadInput};
-pub use executor::Executor;
+pub use executor::{Executor, PreparedJob};
 pub use founding::FoundingFile;
 pub use import::OldNameList;
 pub use memory::Memory;
@@ -52,6 +53,7 @@ pub use serve::Served;
 pub use settings::Settings;
 pub use snapshot::SnapshotPace;
 pub use switchyard_application::{Application, Unreadable};
+pub use switchyard_ledger::{Decided, Preparer};
 pub use switchyard_store::{
     Base, Disks, History, MARK_FILE, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, has_room,
     is_medium_error, set_up,

@@ -23,6 +23,8 @@ pub enum State {
     Behind,
     /// The validators would take no transfer from this machine. Nothing here shows whose clocks are wrong.
     ClocksDiffer,
+    /// Blocks are committed, but no member has resumed since a loss, so no account can pay.
+    Suspended,
 }
 
 #[derive(Debug, Serialize)]
@@ -157,6 +159,7 @@ pub fn sample_peer(number: u16) -> switchyard_engine::PeerStatus {
         validator: ValidatorId(number),
         live: true,
         voting: true,
+        draining: false,
         height: Height(9),
         round_trip_us: None,
         sync_us: 500,

@@ -16,6 +16,7 @@ pub fn render(status: &Status) -> String {
         State::Stalled => "STALLED",
         State::Behind => "behind",
         State::ClocksDiffer => "CLOCKS DIFFER",
+        State::Suspended => "SUSPENDED",
     };
     let model = match status.model {
         FaultModel::Crash => "survives crashes only",
@@ -53,7 +54,7 @@ pub fn render(status: &Status) -> String {
     }
     if let Some(members @ [_, ..]) = status.suspended.as_deref() {
         lines.push(format!(
-            "SUSPENDED {}: their accounts cannot pay until they run `member resume`",
+            "SUSPENDED {}: their accounts cannot pay until they run `member resume`, and nobody's can before an overseer has",
             list(members)
         ));
     }

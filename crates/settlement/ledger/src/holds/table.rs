@@ -3,6 +3,8 @@
 //! Neighbours that are forgotten together cost one write. Only the last one's cell joins the list of free cells, and it
 //! names the others as its *spares*. Each of those keeps its bytes, which tell truly how its record ended, until it is used again.
 
+mod deriving;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -13,7 +15,7 @@ use super::Departures;
 use super::queue::{Queue, cells_of};
 use super::room::Occupancy;
 use crate::column::Undo;
-use crate::index::{Index, WARMED_MAX};
+use crate::index::Index;
 use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
@@ -88,15 +90,8 @@ pub struct Holds {
 
 impl Holds {
     pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
-        let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
-        for first in (0..fill.cells).step_by(WARMED_MAX) {
-            let cells = first..fill.cells.min(first + WARMED_MAX as u32);
-            derived.index.warm(cells.clone().map(|cell| id_in(slots.column.get(cell))));
-            cells.for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
-        }
-        let mut holds = Self { slots, derived, departures: Departures::default() };
-        holds.for_spares_of(0..fill.cells, Derived::remove);
-        holds
+        let slots = Slots::new(fill, pages);
+        Self { derived: deriving::derive(&slots), slots, departures: Departures::default() }
     }
 
     fn for_spares_of(&mut self, cells: impl Iterator<Item = u32>, apply: fn(&mut Derived, u32, &HoldRecord)) {
@@ -124,19 +119,28 @@ impl Holds {
         None
     }
 
-    /// For each line in its turn, with the `ids` from its own to the last of its window. Now and then it pulls into the
-    /// cache what the next few need.
-    #[inline]
-    pub fn warm(&self, ids: &[Option<Digest>]) {
-        if ids.len().is_multiple_of(TOGETHER) {
-            self.warm_first(ids);
-        }
+    /// Starts to pull into the cache the places of these `ids` in the index.
+    pub fn warm_places(&self, ids: &[Option<Digest>]) {
+        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
     }
 
-    pub fn warm_first(&self, ids: &[Option<Digest>]) {
-        let ids = ids.iter().take(TOGETHER).flatten().map(|id| &id.0);
-        self.derived.index.warm(ids.clone());
-        self.warm_cells(ids.filter_map(|id| self.derived.index.candidates(id).next()));
+    /// The same for their records, a while later.
+    pub fn warm_records(&self, ids: &[Option<Digest>]) {
+        self.warm_cells(self.likely_cells(ids));
+    }
+
+    /// The same for their labels, later still.
+    pub fn warm_labels(&self, ids: &[Option<Digest>]) {
+        self.warm_cells(self.likely_cells(ids).filter_map(|cell| {
+            match LabelTail::read(self.slots.column.get(cell)) {
+                LabelTail::Cell(labels) if labels < self.slots.fill.cells => Some(labels),
+                _ => None,
+            }
+        }));
+    }
+
+    fn likely_cells(&self, ids: &[Option<Digest>]) -> impl Iterator<Item = u32> {
+        ids.iter().flatten().filter_map(|id| self.derived.index.candidates(&id.0).next())
     }
 
     fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {

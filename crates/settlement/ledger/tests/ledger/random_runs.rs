@@ -9,6 +9,7 @@ use switchyard_ledger::*;
 use switchyard_types::*;
 
 use crate::chain::*;
+use crate::lagging::Lagging;
 use crate::model::{Bank, Expected, Model};
 use crate::workload::Workload;
 
@@ -33,13 +34,32 @@ struct Run {
     models: Vec<Model>,
     /// Sees only committed proposals, so it never goes back and never restarts.
     witness: Ledger,
+    lagging: Lagging,
     /// The newest certified headers, each with the money after it.
     past: VecDeque<(Header, Bank)>,
     /// Read only some steps after it is taken.
     snapshot: Option<(Snapshot<Ledger>, Vec<Vec<u8>>)>,
+    saved: Saved,
     seen: BTreeSet<String>,
     /// The holds, deals and shares whose end a committed block has shown.
     ended: BTreeSet<Digest>,
+}
+
+/// The deltas since the last restart.
+struct Saved {
+    /// The pieces of the snapshot that it restarted from, if any.
+    base: Option<Vec<Vec<u8>>>,
+    changes: Changes,
+    deltas: Vec<Delta>,
+    /// Read only some steps after it is taken, and then compared with the witness's snapshot.
+    taken: Option<(DeltaMaker, Tip, Vec<Vec<u8>>)>,
+}
+
+impl Saved {
+    fn new(ledger: &Ledger) -> Self {
+        let base = ledger.snapshot().map(|its| its.into_pieces(ledger).collect());
+        Self { base, changes: ledger.changes(), deltas: Vec::new(), taken: None }
+    }
 }
 
 impl Run {
@@ -53,7 +73,9 @@ impl Run {
         Self {
             models: vec![Model::new(&chain.genesis, capacity)],
             witness: Chain::of(chain.genesis.clone()).ledger.with_capacity(capacity),
+            lagging: Lagging::new(Chain::of(chain.genesis.clone()).ledger.with_capacity(capacity)),
             past: [(chain.genesis.header(), Bank::new(&chain.genesis, capacity))].into(),
+            saved: Saved::new(&chain.ledger),
             chain,
             workload: Workload::new(seed),
             capacity,
@@ -92,6 +114,7 @@ impl Run {
         let next = model.bank.suspended.iter().next();
         batches.extend(next.map(|member| vec![self.chain.order(member.0, MemberOrder::RESUME)]));
         let step = self.chain.execute(&batches.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        self.lagging.decide(&step);
         let Execution { fates, outcomes, trees, .. } = &*step.execution;
         assert_eq!(Expected::of(&step.execution), model.execute(&step.proposal, &step.batches));
         for (block, tree) in step.blocks().iter().zip(trees) {
@@ -106,6 +129,7 @@ impl Run {
     fn accept_loss(&mut self) {
         let step =
             self.chain.execute_loss(self.chain.ledger.accounts() + self.workload.random.random_range(0..3));
+        self.lagging.decide(&step);
         self.models.truncate(1);
         let mut model = self.models[0].clone();
         assert_eq!(Expected::of(&step.execution), model.execute(&step.proposal, &[]));
@@ -122,6 +146,7 @@ impl Run {
             self.follow_blocks(step, model);
         }
         self.witness.commit(&commit);
+        self.lagging.ledger.commit(&commit);
         self.models.drain(..steps);
         self.models.truncate(self.chain.uncommitted.len() + 1);
         self.models[0].ended = false;
@@ -199,6 +224,7 @@ impl Run {
                 continue;
             }
             assert_eq!(reading.proof.check(id, header), Ok(expected));
+            assert_eq!(self.lagging.ledger.read(id, Some(header.height)), Ok(reading));
             let ids = [id.0, id.0 / 2, id.0.saturating_add(40), 0, id.0].map(AccountId);
             let joint =
                 AccountsProof::join(ids.map(|id| (id, ledger.read(id, Some(header.height)).unwrap().proof)));
@@ -207,6 +233,7 @@ impl Run {
             assert_eq!(ledger.currencies(header.height).unwrap().check(header), Ok(&bank.currencies[..]));
             for records in [&bank.records, &newest.bank.records, &newest.bank.forgotten] {
                 let Some(id) = records.keys().choose(&mut self.workload.random) else { continue };
+                assert_eq!(self.lagging.ledger.hold(id, header.height), ledger.hold(id, header.height));
                 let found = ledger
                     .hold(id, header.height)
                     .unwrap()
@@ -251,6 +278,7 @@ impl Run {
             );
         }
         let Some(snapshot) = self.chain.ledger.snapshot() else { return };
+        assert!(pieces_of(&self.lagging.ledger).eq(pieces_of(&self.witness)));
         if self.workload.one_in(2) {
             self.snapshot = Some((snapshot, pieces_of(&self.witness).collect()));
         } else {
@@ -259,6 +287,28 @@ impl Run {
             self.chain.ledger = restored.with_capacity(self.capacity);
             self.chain.uncommitted.clear();
             self.models.truncate(1);
+            self.saved = Saved::new(&self.chain.ledger);
+        }
+    }
+
+    /// Applies all the deltas, of which it has just read the last, and then takes another.
+    fn use_deltas(&mut self) {
+        let (Saved { base, changes, deltas, taken }, chain) = (&mut self.saved, &self.chain);
+        if let Some((mut maker, tip, expected)) = taken.take() {
+            let pieces = std::iter::from_fn(|| maker.next_piece(&|read| read(&chain.ledger)));
+            let delta = deltas.push_mut(Delta::default());
+            pieces.for_each(|piece| delta.push(&piece).unwrap());
+            let read = |number: u32| base.as_ref()?.get(number as usize).cloned();
+            let base = match base {
+                Some(_) => DeltaBase::Snapshot(&read),
+                None => DeltaBase::Genesis(Chain::of(chain.genesis.clone()).ledger.into()),
+            };
+            let ledger =
+                Ledger::from_deltas(&chain.genesis, &tip, base, deltas).expect("the deltas are whole");
+            assert!(pieces_of(&ledger).eq(expected), "the deltas give another state than the witness's");
+        }
+        if chain.ledger.certified().height > Height(0) {
+            *taken = Some((chain.ledger.delta(changes), chain.tip(), pieces_of(&self.witness).collect()));
         }
     }
 }
@@ -271,7 +321,12 @@ fn the_ledger_agrees_with_the_model() {
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("LEDGER_SEEDS={seed}..{}", seed + 1);
         let mut run = Run::new(seed);
-        (0..120).for_each(|_| run.step());
+        for step in 0..120 {
+            run.step();
+            if step % 4 == 0 {
+                run.use_deltas();
+            }
+        }
         seen.append(&mut run.seen);
     }
     // There are 14 fates without `Crowded` and `HistoryUnknown`, 32 names of outcomes without `ledger_full` and
