@@ -730,6 +730,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The large drills beside 0.7.0](measurements/the-large-drills-beside-0-7.md)
 - [The night on separate machines](measurements/the-night-on-separate-machines.md)
 - [The night under failures, and with large packets](measurements/the-night-under-failures.md)
+- [The night with credit and stages](measurements/the-night-with-credit-and-stages.md)
 - [The night's roofline, and the way towards it](measurements/the-nights-roofline.md)
 - [The runs of 0.5.0](measurements/runs-of-0-5.md)
 - [The runs of release 0.7.0](measurements/runs-of-0-7.md)
