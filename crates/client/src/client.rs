@@ -12,11 +12,9 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use switchyard_api::Cause;
 use switchyard_types::*;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::absent::Dispensable;
-use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::channel::Channels;
 use crate::distances::Distances;
@@ -28,21 +26,19 @@ use crate::links::Links;
 use crate::look::Looks;
 use crate::names::NameReads;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
-use crate::pace::{Pace, Payments};
 use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
-use crate::silence::Lookout;
 use crate::standing::Standing;
-use crate::submit::IN_FLIGHT_MAX;
-use crate::unsent::Unsent;
+use crate::streams::Streams;
+use crate::submit::Unsent;
 use crate::{Confirmation, Error, Network, channel};
 
 /// What the client takes to be normal until it has timed an answer.
 const SUBMIT_WAIT_ASSUMED: Duration = Duration::from_millis(250);
 const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
 /// A longer timeout counts as this, which can safely be added to an instant.
-const TIMEOUT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
+pub(crate) const TIMEOUT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -71,6 +67,8 @@ pub struct Client {
     pub(crate) overtime_for_one: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
+    /// See [`Self::through_stalls`].
+    pub(crate) outwaits_stalls: bool,
     pub(crate) dispensable: Dispensable,
     /// The caller has its own check of what it reads without proofs, so any one source will do.
     pub(crate) takes_any_word: bool,
@@ -88,9 +86,9 @@ pub(crate) struct Shared {
     pub direct_links: Option<Links>,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
-    pub in_flight: Semaphore,
-    pub backlog: Backlog,
-    pub pace: Arc<Pace>,
+    /// On the connections of the two kinds of links.
+    pub streams: Arc<Streams>,
+    pub bulk_streams: Arc<Streams>,
     pub standing: Standing,
     pub looks: Arc<Looks>,
     pub latest: LatestReads,
@@ -115,8 +113,8 @@ pub(crate) struct Shared {
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        let closed = Setback::unreachable("the client has closed");
-        self.links.made().chain(self.bulk_links.made()).for_each(|link| link.end(&closed));
+        self.streams.close();
+        self.bulk_streams.close();
     }
 }
 
@@ -133,38 +131,24 @@ impl Client {
 
     /// A client with connections of its own, which adds what it proves to `chain`.
     pub(crate) fn proving(chain: Arc<Chain>, network: Network, options: Options) -> Result<Self, Error> {
-        Self::build(chain, Arc::default(), network, options)
-    }
-
-    fn build(
-        chain: Arc<Chain>,
-        payments: Arc<Payments>,
-        network: Network,
-        options: Options,
-    ) -> Result<Self, Error> {
         let (only, timeout) = (options.only, options.timeout.min(TIMEOUT_MAX));
         let (committee, distances) = (chain.seats.get(), Distances::new());
         let submissions = Arc::new(Health::new(chain.seats.clone(), distances.clone(), SUBMIT_WAIT_ASSUMED));
         let reads = Arc::new(Health::new(chain.seats.clone(), distances, READ_WAIT_ASSUMED));
-        let links = |is_watched: bool| {
-            let (submissions, reads) = (submissions.clone(), reads.clone());
-            let lookout = move |channels| {
-                is_watched.then(|| Lookout::new(channels, submissions.clone(), reads.clone()))
-            };
-            Ok::<_, Error>(Links::new(Channels::new(&network, chain.clone())?, &network, Box::new(lookout)))
-        };
-        let plain_links = links(options.only.is_none())?;
+        let (channels, bulk_channels) =
+            (Channels::new(&network, chain.clone())?, Channels::new(&network, chain.clone())?);
+        let (plain_links, healths) =
+            (Links::new(channels.clone(), &network), [submissions.clone(), reads.clone()]);
         let shared = Shared {
             id: network.genesis.id(),
             direct_links: plain_links.past_observers(),
             links: plain_links,
+            bulk_links: Links::new(bulk_channels.clone(), &network),
+            streams: Streams::new(channels, only.is_none(), healths.clone()),
             // Pulses would pass for a long message that is still arriving.
-            bulk_links: links(false)?,
+            bulk_streams: Streams::new(bulk_channels, false, healths),
             chain,
             home: committee.in_turn(rand::random()),
-            in_flight: Semaphore::new(IN_FLIGHT_MAX),
-            backlog: Backlog::new(),
-            pace: Pace::new(payments),
             standing: Standing::default(),
             looks: Arc::default(),
             latest: LatestReads::default(),
@@ -189,6 +173,7 @@ impl Client {
             timeout,
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
+            outwaits_stalls: false,
             dispensable: Dispensable::None,
             takes_any_word: false,
             is_paying: false,
@@ -197,12 +182,10 @@ impl Client {
         Ok(client)
     }
 
-    /// A new client with the same network and options, which shares no connection with this one. The reads of each give
-    /// way to the payments of both.
+    /// A new client with the same network and options, which shares no connection with this one.
     pub fn separate(&self) -> Result<Self, Error> {
         let options = Options { only: self.only, timeout: self.shared.timeout };
-        let (chain, payments) = (Arc::new(Chain::new(self.network())), self.shared.pace.payments.clone());
-        Ok(Self::build(chain, payments, self.network().clone(), options)?.with_timeout(self.timeout))
+        Ok(Self::new(self.network().clone(), options)?.with_timeout(self.timeout))
     }
 
     /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.
@@ -235,6 +218,13 @@ impl Client {
     #[must_use]
     pub fn for_bulk(&self) -> Self {
         Self { is_bulk: true, ..self.clone() }
+    }
+
+    /// A clone whose reads wait for their timeout while the validators are behind or lack a quorum, as a submission does. Other
+    /// reads fail at once with [`Error::Behind`].
+    #[must_use]
+    pub fn through_stalls(&self) -> Self {
+        Self { outwaits_stalls: true, ..self.clone() }
     }
 
     /// Waits for `answer` to a call on [`Self::api`]: for the timeout, and then while `validator` keeps sending.
@@ -339,6 +329,10 @@ impl Client {
         if self.is_bulk { &self.shared.bulk_links } else { &self.shared.links }.get(validator)
     }
 
+    pub(crate) fn streams(&self) -> &Arc<Streams> {
+        if self.is_bulk { &self.shared.bulk_streams } else { &self.shared.streams }
+    }
+
     pub(crate) fn health(&self, kind: Kind) -> &Arc<Health> {
         match kind {
             Kind::Read => &self.shared.reads,
@@ -371,7 +365,7 @@ impl Client {
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
-        let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
+        let plan = Plan { kind: Kind::Read, prefer, width: 1 };
         self.race(plan, |validator| ask(self.link(validator).clone()), Verdict::Done).await
     }
 }
