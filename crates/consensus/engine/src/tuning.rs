@@ -259,6 +259,8 @@ pub const READ_PATIENCE: Duration = ms(2000);
 
 /// For so long a voter may stay far behind and gain no ground, before its peers try another leader.
 pub const OUTRUN_MAX: Duration = ms(10_000);
+/// The same if it came back behind, the network is congested, or the last leader was replaced for a laggard too.
+pub const OUTRUN_EXCUSED_MAX: Duration = ms(60_000);
 
 /// Between two passes over all that expires or must be asked for again. None of it is urgent.
 pub const SWEEP: Duration = ms(250);

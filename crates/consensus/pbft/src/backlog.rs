@@ -15,6 +15,10 @@ impl Backlog {
         self.0.entry(ready.sequence).or_insert((now, ready.batch_bytes()));
     }
 
+    pub fn has(&self, sequence: Sequence) -> bool {
+        self.0.contains_key(&sequence)
+    }
+
     pub fn bytes_beyond(&self, reached: Sequence) -> usize {
         self.0.range(reached.next()..).map(|(_, (_, bytes))| bytes).sum()
     }

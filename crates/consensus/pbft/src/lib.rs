@@ -7,9 +7,10 @@
 //!    child becomes your tip. Before any child, prepare the view's first tip (6) *again* if it fills the pipeline.
 //!    The leader then waits for its certificate, so failed views cannot lengthen the chain without bound.
 //! 2. **Follow quorums.** A proposal with a prepare quorum in your view may replace a tip that is not beyond
-//!    it. One from a later view takes you into that view. A certificate proves such a quorum.
+//!    it. One from a later view takes you into that view. A certificate stands for such a quorum.
 //!    You may prepare the new tip too, which adds a signer to a quorum and makes no new one.
 //! 3. **Commit.** Commit a proposal only on its prepare quorum in your view and once you hold it. Raise your lock first.
+//!    Commit with it those of its ancestors that were proposed in your view.
 //! 4. **Leave together.** A complaint names one of the next n views, and binds nobody. Leave your view only for one
 //!    that most validators have asked to reach or pass, or for a turn of the [`backstop`].
 //! 5. **Claim.** On leaving, sign your lock for the new leader, and hand over its quorum. In a large network validators
@@ -33,6 +34,10 @@
 //! then a prepare quorum no lower than P's (6), which descends from P: by the above if it is of view v, and
 //! by induction on views otherwise. All that honest validators prepare in the view is such a tip, or
 //! descends from one.
+//!
+//! *An ancestor is as good as prepared.* Let P be proposed in the view, and Q be the lowest of its descendants with a quorum. The honest
+//! signers of Q's first quorum reached it child by child, so they had prepared P, under the same panel, unless P had a quorum
+//! already. Both arguments count only honest signers, and whoever commits P claims Q or higher. So they hold for P too.
 //!
 //! The view, tip and lock are in the checkpoint, so a restart changes none of this. Rule 4 is for liveness:
 //! whoever leaves a view holds the complaints that make everyone else leave it too.

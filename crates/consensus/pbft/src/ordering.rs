@@ -157,13 +157,23 @@ impl Replica {
     }
 
     pub fn commit(&mut self, quorum: Verified<Quorum>, host: &mut dyn Host) {
-        let prepared = Place::of_quorum(&quorum);
+        let (prepared, before) = (Place::of_quorum(&quorum), self.locked());
         if prepared.rank() > self.locked().rank() {
             self.lock = Some(quorum);
         }
-        if rules::may_commit(self.view, self.locked(), prepared) {
+        if rules::may_commit(self.view, self.locked(), prepared) && prepared.rank() >= before.rank() {
+            self.seal_ancestors(prepared, before, host);
             host.seal(prepared.id, self.view);
         }
+    }
+
+    /// Seals those of this view whose own quorums have not come since the lock `before`. A certificate needs the same proposal
+    /// from every site, so one relay that failed would otherwise cost everybody that proposal's.
+    fn seal_ancestors(&self, prepared: Place, before: Place, host: &mut dyn Host) {
+        let ancestry = std::iter::successors(host.proposal(prepared.id), |child| host.proposal(child.parent));
+        let is_open = |place: &Place| place.round == self.view && place.rank() > before.rank();
+        let open = Vec::from_iter(ancestry.skip(1).map(Place::of).take_while(is_open));
+        open.into_iter().rev().for_each(|ancestor| host.seal(ancestor.id, self.view));
     }
 
     /// Moves the tip to a proposal that is known to have a prepare quorum.

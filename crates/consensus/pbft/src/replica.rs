@@ -76,6 +76,8 @@ pub struct Replica {
     /// Present while something waits for a certificate.
     pub wait: Option<Wait>,
     resumed: bool,
+    /// For a proposal that has become ready since it started.
+    pub has_seen_certificate: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -133,6 +135,7 @@ impl Replica {
             roll_call_at: None,
             wait: None,
             resumed: false,
+            has_seen_certificate: false,
         };
         replica.follow(start.now, replica.anchor);
         replica
@@ -181,6 +184,7 @@ impl Replica {
     fn on_certified(&mut self, now: Time, certified: Anchor) {
         let anchor = Place::of_anchor(&certified);
         (self.anchor, self.anchor_memo) = (anchor, certified.memo);
+        self.has_seen_certificate |= self.backlog.has(anchor.sequence);
         self.backlog.settle(anchor.sequence);
         // Without a tip, nothing else drops them while an earlier view goes on.
         self.offers.retain(|sequence, _| *sequence > anchor.sequence);
@@ -284,7 +288,9 @@ impl Module for Replica {
     }
 
     fn status(&self) -> Status {
-        let timer = [self.wait.map(|wait| wait.resend_at), self.narrow.timer(), self.roll_call_at]
+        let leave_by =
+            self.leave_by.filter(|_| self.has_unheeded_complaints).map(|by| by.max(self.next_leave));
+        let timer = [self.wait.map(|wait| wait.resend_at), self.narrow.timer(), self.roll_call_at, leave_by]
             .into_iter()
             .flatten()
             .min();

@@ -40,15 +40,19 @@ impl Succession {
 impl Replica {
     /// What the leader's next memo names as the heir. A backstop's turn stays with its holder, on whom liveness rests.
     pub fn next_heir(&self, now: Time, host: &dyn Host) -> Option<ValidatorId> {
+        let is_leaving = host.is_leaving(self.me);
+        let term = if is_leaving { TERM_MIN / 2 } else { TERM_MIN };
         let should_go = self.schedule.should_make_way(now, self.me, host)
             && self.anchor.round == self.view
             && self.holder_of(self.view).is_none()
-            && self.succession.heir.is_none_or(|(_, since)| now - since >= TERM_MIN);
+            && self.succession.heir.is_none_or(|(_, since)| now - since >= term);
         let better = || {
             let merits = self.schedule.merits(now, host);
             let turns =
                 (1..=self.committee.size() as u64).map(|ahead| self.schedule.turn(self.view.0 + ahead));
-            turns.filter(|&its| its != self.me).find(|its| merits[its.index()] == Merit::WellPlaced)
+            let best = turns.filter(|&its| its != self.me).min_by_key(|its| merits[its.index()])?;
+            let merit_min = if is_leaving { Merit::Benched } else { Merit::WellPlaced };
+            (merits[best.index()] <= merit_min && !host.is_leaving(best)).then_some(best)
         };
         should_go.then(better).flatten().or(self.succession.heir())
     }
@@ -67,6 +71,9 @@ impl Replica {
             return;
         }
         self.succession.surety.lead_passes_from(now, last);
+        if !host.is_leaving(last) {
+            self.schedule.reputation.leader_was_relieved(now);
+        }
         let unannounced = std::mem::take(&mut self.succession.unannounced).into_iter().rev();
         self.offers = unannounced.filter(|its| its.proposer == heir).map(|its| (its.sequence, its)).collect();
         self.chair.inherit(seating.handover.unwrap_or(seating.panel));

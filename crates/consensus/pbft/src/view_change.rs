@@ -23,6 +23,9 @@ const EAGER_SUMMONS_MAX: usize = 33;
 const GAP_PER_VALIDATOR: Duration = Duration::from_millis(1);
 const GAPLESS_VALIDATORS: usize = 64;
 
+/// Among fewer validators, too few complaints can follow a summons to be worth waiting for.
+const PATIENT_VALIDATORS_MIN: usize = 13;
+
 /// How long after a quorum's complaints a new leader's own may come, beside a round trip.
 const ROLL_CALL_SLACK: Duration = Duration::from_millis(20);
 
@@ -75,6 +78,9 @@ impl Replica {
         let blames_panel = reason == Reason::Late && self.is_late_by_panel(now, host);
         let reason = if blames_panel { Reason::PanelStalled } else { reason };
         let grievance = Grievance::of(reason);
+        if grievance == Grievance::PanelStalled {
+            self.review_stall(now, host);
+        }
         self.complained[grievance as usize] = Some((now, reason));
         let is_left_alone = self.holder_of(self.view).is_some() && host.overdue().is_some();
         let is_quiet = now < self.next_wish || (grievance == Grievance::Misplaced && now < self.quiet_until);
@@ -90,12 +96,20 @@ impl Replica {
         _ = preferred.into_iter().chain([self.wished]).any(|view| self.wish_for(now, view, self.view, host));
     }
 
-    /// Notes that the leader is late. It must wait for its panel, so a stall excuses it for the time that it takes to
+    /// Notes that the leader is late. It must wait for its panel, so a stall or a handover excuses it for the time that it takes to
     /// drop that panel. Any longer, and it could show stalls to a few and keep the others short of a majority.
     fn is_late_by_panel(&mut self, now: Time, host: &dyn Host) -> bool {
         let since = self.late.filter(|(_, last)| now - *last < LIFETIME).map_or(now, |(since, _)| since);
         self.late = Some((since, now));
-        now - since < 2 * resend_interval(host) && self.complains_of(now, Grievance::PanelStalled)
+        let has_waited = self.narrow.handed_over.is_some_and(|at| now - at < resend_interval(host));
+        now - since < 2 * resend_interval(host)
+            && (has_waited || self.complains_of(now, Grievance::PanelStalled))
+    }
+
+    /// An outage may be over by the time that the view ends, so the best excuse of the whole stall counts.
+    fn review_stall(&mut self, now: Time, host: &dyn Host) {
+        let so_far = self.complains_of(now, Grievance::PanelStalled).then_some(self.narrow.stall);
+        self.narrow.stall = self.explain_stall(host).max(so_far.unwrap_or(Stall::Unexplained));
     }
 
     /// Busy machines need longer, which their round trips show.
@@ -205,9 +219,9 @@ impl Replica {
             self.leave_by = None;
             return urged.into_iter().for_each(|keeps_leader| self.second(now, keeps_leader, host));
         };
-        // A large network's complaints come in slowly, and the first summons is for the nearest view that any name.
-        // Going on from there to the one that most want would take a whole gap.
-        self.has_unheeded_complaints = self.committee.groups() > 1
+        // Where wishes differ, the first summons is for the nearest view that any name. Each further complaint would
+        // then lead on to another view, and start the claims again.
+        self.has_unheeded_complaints = self.committee.size() >= PATIENT_VALIDATORS_MIN
             && self.committee.size() - self.complaints.stopping_by(now, self.view, view) >= summons.len()
             && now < *self.leave_by.get_or_insert(now + host.round_trip() / 2);
         if !self.has_unheeded_complaints {
@@ -218,7 +232,7 @@ impl Replica {
     /// Joins the complaints of more validators than can lie, if it would soon find the same fault. Otherwise the
     /// majority would be as late as its slowest member.
     fn second(&mut self, now: Time, keeps_leader: bool, host: &mut dyn Host) {
-        let blames_panel = keeps_leader && self.narrow.panel.is_some();
+        let blames_panel = keeps_leader && self.narrow.seated.is_some();
         let reason = if blames_panel { Reason::PanelStalled } else { Reason::Absent };
         if (blames_panel || host.is_silent(self.leader())) && !self.complains_of(now, Grievance::of(reason)) {
             self.complain(now, reason, host);
@@ -245,6 +259,7 @@ impl Replica {
         let (left, has_a_say) =
             (self.view, self.wished <= self.view && self.leader_of(view) != self.leader());
         let choice = has_a_say.then(|| self.preferred_views(now, Grievance::LeaderFailed, host)[0]);
+        self.review_stall(now, host);
         self.enter(now, view);
         (self.summons, self.next_leave) = (summons, now + self.gap(host));
         // This also shows the others who is taking part, in case the view fails too.
@@ -281,10 +296,11 @@ impl Replica {
             self.schedule.reputation.leader_changed(now);
         }
         // Members can show their votes to some validators only, but only a stall keeps the same leader.
-        if self.narrow.panel.is_some()
+        if self.narrow.seated.is_some()
             && (self.leader_of(view) == leader || self.complains_of(now, Grievance::PanelStalled))
         {
-            self.schedule.reputation.panel_stalled(now, self.backlog.bytes_beyond(self.locked().sequence));
+            let stalled_bytes = self.backlog.bytes_beyond(self.locked().sequence);
+            self.schedule.reputation.panel_stalled(now, stalled_bytes, self.narrow.stall);
         }
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
         (self.complained, self.late, self.succession) = Default::default();

@@ -279,6 +279,11 @@ pub trait Host {
     /// Whether its link is down or its heartbeat is late. One lost packet can do that, so it only bears others out.
     fn is_silent(&self, validator: ValidatorId) -> bool;
 
+    /// Whether it has announced a planned stop, or its link has closed. What it then fails to do is no sign of a lie.
+    fn is_leaving(&self, _validator: ValidatorId) -> bool {
+        false
+    }
+
     /// The round trip between two validators without queueing: the longer of what its two ends say that they have
     /// measured. A liar can lengthen its own, and shorten only those to other liars. It outlasts a validator's death.
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance>;

@@ -27,6 +27,12 @@ impl Probation {
         *self = Self { since: now, until, strikes: STRIKES_MAX.min(strikes + 1) };
     }
 
+    /// The same, but it lasts for `longest` at most.
+    pub fn strike_up_to(&mut self, now: Time, first: Duration, longest: Duration) {
+        self.strike(now, first);
+        self.until = self.until.min(now + longest);
+    }
+
     /// For a fault that is seen many times over. While the probation holds, a sighting prolongs it and is no
     /// relapse. It lasts for `longest` at most. True if it did not hold before.
     pub fn sight(&mut self, now: Time, first: Duration, longest: Duration) -> bool {
@@ -40,6 +46,10 @@ impl Probation {
 
     pub fn holds(&self, now: Time) -> bool {
         now < self.until
+    }
+
+    pub fn held_within(&self, now: Time, span: Duration) -> bool {
+        self.strikes > 0 && now < self.until + span
     }
 
     /// Whether it would hold even for a validator that has missed a strike, and counts from a little earlier.

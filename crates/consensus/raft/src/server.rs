@@ -110,6 +110,24 @@ impl Server {
         self.role = Role::Follower { stand_at };
     }
 
+    fn step_down(&mut self, now: Time, reason: Reason, host: &mut dyn Host) {
+        self.schedule.reputation.leader_failed(now, self.me);
+        self.doubt = Some(reason);
+        self.resign(None);
+        host.send(Recipient::Others, Note::of(&Body::Resigned { term: self.state.term }), Release::Now);
+    }
+
+    /// A leader that is leaving spares the others the wait for its absence, if they are a majority without it.
+    fn make_way(&mut self, now: Time, host: &mut dyn Host) {
+        let stays = |its: &ValidatorId| !host.is_leaving(*its) && host.standing(*its) != Standing::Unfit;
+        if matches!(self.role, Role::Leader { .. })
+            && host.is_leaving(self.me)
+            && rules::is_elected(self.committee, self.committee.validators().filter(stays).collect())
+        {
+            self.step_down(now, Reason::Absent, host);
+        }
+    }
+
     fn doubt_leader(&mut self, until: Time, reason: Reason) {
         (self.doubt_until, self.doubt) = (self.doubt_until.max(until), Some(reason));
     }
@@ -171,16 +189,7 @@ impl Server {
             (Role::Leader { .. }, false) => self.resend_log(host),
             // Check-quorum: a leader that no majority follows must not keep its few followers loyal. It lets
             // the others stand first, since it would otherwise win again on the strength of its log.
-            (Role::Leader { .. }, true) => {
-                self.schedule.reputation.leader_failed(now, self.me);
-                self.doubt = Some(Reason::Stalled);
-                self.resign(None);
-                host.send(
-                    Recipient::Others,
-                    Note::of(&Body::Resigned { term: self.state.term }),
-                    Release::Now,
-                );
-            }
+            (Role::Leader { .. }, true) => self.step_down(now, Reason::Stalled, host),
             (_, true) => self.doubt_leader(now + interval + DOUBT, Reason::Stalled),
             (_, false) => {}
         }
@@ -215,6 +224,7 @@ impl Module for Server {
         if self.schedule.wants_better_than(now, self.state.leader, None, host) {
             self.doubt_leader(now + DOUBT, Reason::Misplaced);
         }
+        self.make_way(now, host);
         self.campaign(now, host);
         if self.state.term > term {
             self.schedule.reputation.leader_changed(now);

@@ -2,7 +2,6 @@
 //!
 //! `cargo run --profile sim -p switchyard-sim --example night -- calm freeze scheme dead-relay+usurp`
 
-use std::fmt::Write;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -50,9 +49,7 @@ fn main() {
     println!("{HEADING}");
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
-            scope.spawn(|| {
-                std::iter::from_fn(next).for_each(|(trouble, seed)| print!("{}", run(args, trouble, seed)))
-            });
+            scope.spawn(|| std::iter::from_fn(next).for_each(|(trouble, seed)| run(args, trouble, seed)));
         }
     });
 }
@@ -82,7 +79,7 @@ fn strike(args: &Args, night: &mut Night, trouble: &str, regions: usize) {
     }
 }
 
-fn run(args: &Args, trouble: &str, seed: u64) -> String {
+fn run(args: &Args, trouble: &str, seed: u64) {
     let wan = args.wan.as_ref().map(|path| std::fs::read_to_string(path).expect("the map can be read"));
     let wan: toml::Table =
         wan.as_deref().unwrap_or(include_str!("../../../../wan5.toml")).parse().expect("the map is TOML");
@@ -90,7 +87,7 @@ fn run(args: &Args, trouble: &str, seed: u64) -> String {
         wan["round_trip_ms"].clone().try_into().expect("the map has round trips");
     let (regions, map) = (round_trips.len(), Some(Map::new(round_trips)));
     let setup = Setup { seed, map, ..Setup::new(protocol(&args.protocol).name, args.validators) };
-    let (mut night, mut rows, mut until) = (Night::begin(setup, args.rate), String::new(), 0.0);
+    let (mut night, mut until) = (Night::begin(setup, args.rate), 0.0);
     strike(args, &mut night, trouble, regions);
     for &seconds in &args.rows {
         until += seconds;
@@ -100,16 +97,13 @@ fn run(args: &Args, trouble: &str, seed: u64) -> String {
         let leader = night.cluster.leader().unwrap_or_default();
         let panel =
             night.cluster.status(leader).and_then(|status| status.panel).map_or(0, |panel| panel.len());
-        writeln!(
-            rows,
+        println!(
             "{trouble:<25} {seed:>4} {until:>8.1} {p50:>5} {p99:>5} {max:>5} {:>9} {:>11} {:>6} {leader:>6}{} {panel:>6}  {}",
             100 * busy.committed / busy.offered.max(1),
             figures.bytes_per_transfer(&Lane::ALL),
             figures.view_changes,
             if night.cluster.honest().contains(&leader) { ' ' } else { '!' },
             figures.causes(),
-        )
-        .expect("a string takes anything");
+        );
     }
-    rows
 }

@@ -25,6 +25,10 @@ impl Map {
         )
     }
 
+    pub fn share_site(&self, one: MachineId, other: MachineId) -> bool {
+        one % self.round_trips.len() == other % self.round_trips.len()
+    }
+
     pub fn one_way(&self, from: MachineId, to: MachineId) -> Duration {
         let sites = self.round_trips.len();
         Duration::from_millis(self.round_trips[from % sites][to % sites]) / 2

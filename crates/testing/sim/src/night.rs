@@ -24,8 +24,6 @@ pub struct Night {
 }
 
 impl Night {
-    pub const BUSY: [MachineId; 2] = [3, 4];
-
     /// The busy members send so many transfers a second, which take half of each consensus thread and a fifth of each line.
     pub fn begin(setup: Setup, rate: u64) -> Self {
         let part = (rate * TRANSFER_BYTES) as f64 / NIGHT_BYTES_PER_SECOND as f64;
@@ -43,12 +41,15 @@ impl Night {
             fails_over: true,
             ..Crowd::at(machines)
         };
-        let quiet = cluster.others(&[&victims[..], &Self::BUSY].concat());
+        cluster.run_for(WARM_UP / 2);
+        let leader = cluster.leader().expect("the network has started");
+        let is_abroad =
+            |its: &MachineId| cluster.setup.map.as_ref().is_none_or(|map| !map.share_site(*its, leader));
+        let homes = Vec::from_iter(cluster.others(&victims).into_iter().skip(2).filter(is_abroad).take(2));
+        let quiet = cluster.others(&[&victims[..], &homes].concat());
         let light = cluster.add_crowd(crowd(&quiet, 1), LIGHT_PAYMENTS_PER_SECOND);
-        let busy = cluster.add_crowd(crowd(&Self::BUSY, BUSY_TRANSFERS_PER_PAYMENT), 0);
-        cluster.run_for(WARM_UP * 2 / 3);
-        cluster.set_rate(busy, rate);
-        cluster.run_for(WARM_UP / 3);
+        let busy = cluster.add_crowd(crowd(&homes, BUSY_TRANSFERS_PER_PAYMENT), rate);
+        cluster.run_for(WARM_UP / 2);
         Self { cluster, victims, busy, light }
     }
 

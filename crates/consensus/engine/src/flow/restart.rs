@@ -95,7 +95,7 @@ impl Core {
             drain: None,
             early: vec![Default::default(); committee.numbers()],
             evidence,
-            laggards: BTreeMap::new(),
+            laggards: Default::default(),
             timers: Timers::default(),
             leader: None,
             work_stirred: false,

@@ -294,11 +294,20 @@ impl Core {
         let (slot, message) = (vote.statement.slot, self.vote_message(vote));
         let last = self.epoch.newest_votes[usize::from(slot.kind)].replace((vote, self.now));
         let is_busy = self.peers.committee().groups() > 1
-            || last.is_some_and(|(_, sent)| self.now - sent < self.pace.quiet);
+            || last.is_some_and(|(_, sent)| self.now - sent < self.pace.quiet)
+                && !self.is_handover(vote.statement);
         match self.router.vote_relays(self.epoch_number(), slot).filter(|_| is_busy) {
             Some(relays) => self.outbox.send_frame(relays, message.lane(), &message.encode()),
             None => self.outbox.send(Recipient::Others, &message),
         }
+    }
+
+    /// Whether the vote is for the last proposal of its panel or its leader. The next one comes late, or waits for this quorum.
+    fn is_handover(&self, Statement { slot, subject, claim }: Statement) -> bool {
+        let panel = if let Claim::Panel(panel) = claim { Some(panel) } else { None };
+        let is_last =
+            || self.chain.tree.get(subject).is_some_and(|node| Some(node.proposal.proposer) != self.leader);
+        slot.kind != SEAL && (panel != self.epoch.panel || is_last())
     }
 
     /// Sends the newest votes with a heartbeat. They show the peer who votes, and make up for a packet or a relay

@@ -86,6 +86,7 @@ impl Core {
                 || self.outbox.disk_wait(self.now) > BUSY_DISK_WAIT,
             is_strained: self.peers.usual_strain(self.now) > STRAIN_IGNORED,
             lacks_pieces: self.router.last_missed.is_some_and(|at| self.now - at < PIECES_FIRST),
+            is_steady: self.has_steady_leader(),
             block_due_after: (self.is_block_due(&self.chain.tip, DUE_BLOCK_GRACE) && !is_ending)
                 .then_some(proposals.0),
         }

@@ -168,6 +168,21 @@ mod tests {
     }
 
     #[test]
+    fn a_failed_view_gives_a_busy_origins_batches_back_although_its_room_has_filled_meanwhile() {
+        let pool = &mut Pool::new(ValidatorId(0), Committee::new(7), SHARE_BYTES);
+        for (commits, origin, kept) in [(100, 1, 30), (0, 2, 0)] {
+            let proposed = Vec::from_iter((100 * origin..).map(batch).take(30));
+            for batch in &proposed {
+                pool.pin(batch.id());
+                pool.add(Time(0), batch.clone(), Some(ValidatorId(origin as u16)));
+            }
+            fill_after(pool, Duration::ZERO, commits, origin as u16);
+            proposed.iter().for_each(|batch| pool.unpin(batch.id()));
+            assert_eq!(proposed.iter().filter(|batch| pool.get(batch.id()).is_some()).count(), kept);
+        }
+    }
+
+    #[test]
     fn those_who_take_over_from_two_busy_origins_get_as_much_room_at_once() {
         let (mut credit, id) = (Credit::new(Committee::new(49)), batch(0).id());
         for pair in [[1, 2], [3, 4]] {

@@ -14,6 +14,7 @@ use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 
 use crate::budget::PIPELINE_BYTES_MAX;
+use crate::peers::debt::Debt;
 use crate::tuning::{LATENESS_MEMORY, LEADER_SLACK, SUCCESSOR_SLACK, TICK, WITHHELD_SLACK};
 use crate::{Map, ms};
 
@@ -28,6 +29,10 @@ const BACKLOG_BYTES_PER_SECOND: f64 = 8e6;
 const PROPOSAL_COST_BYTES_MIN: usize = 32 << 10;
 /// How many times a batch waits for a thread, from its origin to a ready proposal.
 const THREAD_HOPS: u32 = 6;
+/// While proposals keep coming, what they lack is seldom their leader's fault. But a lying leader can bring that about
+/// too, so all leaders together have this excuse for so long, and for one part in so many of all time.
+const DETOUR_MAX: Duration = ms(3000);
+const DETOUR_RARITY: u32 = 10;
 const TAKEOVERS_COUNTED_MAX: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,6 +69,8 @@ pub enum Excuse {
     Pause,
     /// Its proposal waits for a batch that the origin may have given to it alone, or for pieces that relays kept back.
     Fetch,
+    /// The same under a steady leader, whose successor would have the same relays and origins.
+    Detour,
     /// The pipeline is full, or this machine has a backlog, and so may the leader's.
     Busy,
     /// The network carries all that it can, so no other leader would be quicker.
@@ -103,6 +110,11 @@ pub struct Deadline {
     /// When the leader will miss the deadline, if it is late and proposes nothing.
     pub due: Option<Time>,
     proposed_bytes: u64,
+    /// That figure when it was last seen to grow, and when that was.
+    moved: (u64, Time),
+    detours: Debt,
+    /// It had used up half of its slack at the last check.
+    is_late: bool,
     /// Bodies for waiting proposals are on the wires until then.
     receiving_until: Time,
 }
@@ -122,6 +134,9 @@ impl Deadline {
             own_pause: Duration::ZERO,
             due: None,
             proposed_bytes: 0,
+            moved: Default::default(),
+            detours: Debt::default(),
+            is_late: false,
             receiving_until: Time(0),
         }
     }
@@ -175,6 +190,11 @@ impl Deadline {
         Duration::from_secs_f64((bytes * self.validators) as f64 / UPLINK_BYTES_PER_SECOND)
     }
 
+    fn affords_detour(&mut self, now: Time, elapsed: Duration) -> bool {
+        let is_moving = self.moved.0 > 0 && now - self.moved.1 < 2 * LEADER_SLACK;
+        is_moving && self.detours.try_charge(now, elapsed * DETOUR_RARITY, DETOUR_MAX * DETOUR_RARITY)
+    }
+
     /// Call it every tick with all that is `pending`. A longer gap is this validator's own pause.
     pub fn check(
         &mut self,
@@ -187,8 +207,12 @@ impl Deadline {
         let elapsed = gap.min(TICK * 3 / 2);
         let weight = elapsed.div_duration_f64(LATENESS_MEMORY);
         self.own_pause = self.own_pause.mul_f64(1.0 - weight).max(gap.saturating_sub(TICK).min(LEADER_SLACK));
+        if self.moved.0 < self.proposed_bytes {
+            self.moved = (self.proposed_bytes, now);
+        }
         let slowdown = match excuse {
             Excuse::Overload => OVERLOAD_SLOWDOWN,
+            Excuse::Detour if self.is_late && self.affords_detour(now, elapsed) => BUSY_SLOWDOWN,
             _ if excuse == Excuse::Busy || now < self.receiving_until => BUSY_SLOWDOWN,
             _ => 1,
         };
@@ -222,10 +246,14 @@ impl Deadline {
             0 => LEADER_SLACK,
             failed => SUCCESSOR_SLACK + round_trip * failed,
         };
-        let fetch =
-            if excuse == Excuse::Fetch { WITHHELD_SLACK + round_trip * 5 / 4 } else { Duration::ZERO };
+        let fetch = if matches!(excuse, Excuse::Fetch | Excuse::Detour) {
+            WITHHELD_SLACK + round_trip * 5 / 4
+        } else {
+            Duration::ZERO
+        };
         // Liars can make any leader late with what it must fetch, so only own batches count as a habit.
         self.mean_lateness = self.mean_lateness.mul_f64(1.0 - weight) + own.mul_f64(weight);
+        self.is_late = own.max(shown) > slack / 2;
         let own_left = (slack + fetch).saturating_sub(own + self.mean_lateness / 2);
         self.due = (!own.is_zero() && !own_left.is_zero()).then(|| now + own_left.max(ms(1)));
         Missed { own: !own.is_zero() && own_left.is_zero(), shown: shown > slack.max(LEADER_SLACK) + fetch }

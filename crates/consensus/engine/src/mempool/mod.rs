@@ -82,6 +82,8 @@ pub struct Progress {
     pub is_strained: bool,
     /// Relays have lately left this validator short of the leader's pieces.
     pub lacks_pieces: bool,
+    /// The protocol keeps its leader.
+    pub is_steady: bool,
     /// The batches that proposals are waiting for, each with whether the leader itself should have sent it.
     pub awaited: Vec<(BatchId, bool)>,
     /// The proposals so far, if another must follow although no batch calls for it.
@@ -473,7 +475,7 @@ impl Mempool {
         } else if progress.awaited.iter().any(is_kept_back) {
             Excuse::None
         } else if progress.lacks_pieces || progress.awaited.iter().any(|(_, is_leaders)| !is_leaders) {
-            Excuse::Fetch
+            if progress.is_steady { Excuse::Detour } else { Excuse::Fetch }
         } else {
             Excuse::Pause
         };

@@ -180,10 +180,21 @@ impl Pool {
 
     fn fits(&self, origin: ValidatorId, id: BatchId) -> bool {
         let bytes = self.shares[origin.index()].loose_bytes + cost(id);
-        let lent =
-            || self.shares.iter().map(|its| its.loose_bytes.saturating_sub(self.share_bytes)).sum::<usize>();
-        let may_borrow = || self.has_credit(origin, cost(id)) && lent() + cost(id) <= LENT_BYTES_MAX;
+        let may_borrow = || self.has_credit(origin, cost(id)) && self.can_lend(id);
         origin == self.me || bytes <= self.share_bytes || may_borrow()
+    }
+
+    fn can_lend(&self, id: BatchId) -> bool {
+        let lent: usize =
+            self.shares.iter().map(|its| its.loose_bytes.saturating_sub(self.share_bytes)).sum();
+        lent + cost(id) <= LENT_BYTES_MAX
+    }
+
+    /// A busy origin fills its room while its proposed batches use none, and a failed view then gives those back. So they may
+    /// take as much again as its lease, until another origin needs the room.
+    fn may_overdraw(&self, origin: ValidatorId, id: BatchId) -> bool {
+        let bytes = self.shares[origin.index()].loose_bytes + cost(id);
+        bytes <= self.share_bytes + 2 * self.credit.leased_bytes(origin) && self.can_lend(id)
     }
 
     fn has_credit(&self, origin: ValidatorId, more_bytes: usize) -> bool {
@@ -347,7 +358,7 @@ impl Pool {
             return;
         }
         for origin in self.origins(id).iter() {
-            match self.fits(origin, id) {
+            match self.fits(origin, id) || self.may_overdraw(origin, id) {
                 true => self.shares[origin.index()].loose_bytes += cost(id),
                 false => self.dequeue(id, origin),
             }

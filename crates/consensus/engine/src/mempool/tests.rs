@@ -33,6 +33,7 @@ fn idle() -> Progress {
         is_held_up: false,
         is_strained: false,
         lacks_pieces: false,
+        is_steady: true,
         awaited: Vec::new(),
         block_due_after: None,
     }

@@ -236,6 +236,11 @@ fn a_lost_member_is_replaced_without_a_change_of_view() {
 
 /// Runs with three members that do all but prepare. Returns how long the network stays wide after each stall.
 fn wide_spells(network: &mut Network, count: usize) -> Vec<Duration> {
+    network.world.leaving = vec![1, 2, 3];
+    spells_after_stalls(network, count)
+}
+
+fn spells_after_stalls(network: &mut Network, count: usize) -> Vec<Duration> {
     network.lose(|packet| packet.is_vote() && [1, 2, 3].contains(&packet.from));
     let spell = |_| {
         network.submit(1);
@@ -255,6 +260,13 @@ fn wide_spells(network: &mut Network, count: usize) -> Vec<Duration> {
 fn each_stall_of_a_panel_keeps_the_network_wide_for_longer() {
     let spells = wide_spells(&mut narrow(), 3);
     assert!(spells.windows(2).all(|pair| pair[1] >= pair[0] * 2), "{spells:?}");
+}
+
+#[test]
+fn a_stall_that_no_outage_explains_keeps_the_network_wide_for_a_minute_under_the_same_leader() {
+    let mut network = narrow();
+    assert_eq!(spells_after_stalls(&mut network, 1)[0].as_secs_f64().round(), 60.0);
+    assert!(network.proposers().iter().all(|proposer| *proposer == 0));
 }
 
 #[test]

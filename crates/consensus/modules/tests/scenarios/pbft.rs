@@ -160,7 +160,8 @@ fn places_count_for_nothing_while_well_placed_leaders_keep_failing() {
     network.suspect(1, 0..7);
     assert_eq!(network.proposers(), [2]);
     network.run(3000);
-    assert_eq!(network.proposers(), [2, 3], "a better place is sought again later");
+    network.submit(1);
+    assert_eq!(network.proposers(), [2, 2, 3], "a better place is sought again later, by an heir");
 }
 
 #[test]

@@ -60,6 +60,7 @@ pub struct World {
     pub round_trip_ms: Box<dyn Fn(usize, usize) -> Option<u64>>,
     /// A validator that knows no round trips.
     pub unmapped: Option<usize>,
+    pub leaving: Vec<usize>,
     /// There is work for every proposal up to this one.
     pub work_until: Sequence,
     /// The backstop's wait, while work is overdue.
@@ -99,6 +100,7 @@ impl World {
         Self {
             round_trip_ms,
             unmapped: None,
+            leaving: Vec::new(),
             overdue: None,
             epoch,
             cores,
@@ -215,6 +217,10 @@ impl Host for World {
 
     fn is_silent(&self, validator: ValidatorId) -> bool {
         self.standing(validator) == Standing::Unfit
+    }
+
+    fn is_leaving(&self, validator: ValidatorId) -> bool {
+        self.leaving.contains(&validator.index())
     }
 
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance> {

@@ -64,7 +64,7 @@ impl Replica {
             self.chair.wanted = None;
             return;
         }
-        if !self.has_panels || now < self.chair.next_review || self.schedule.reputation.wide().holds(now) {
+        if !self.has_panels || now < self.chair.next_review || self.schedule.reputation.must_stay_wide(now) {
             return;
         }
         self.chair.next_review = now + REVIEW_INTERVAL;

@@ -20,10 +20,16 @@ const LATE_BYTES_MAX: usize = 2 << 20;
 pub struct Narrow {
     /// The panel of the tip's child, as last known.
     pub panel: Panel,
+    /// The panel that the view depends on: the tip's own, or else its child's.
+    pub seated: Panel,
+    /// When a narrow panel last had a handover to prepare, for which the leader must wait.
+    pub handed_over: Option<Time>,
     /// Quorums that wait for rule 3 or 12.
     unchecked: BTreeMap<Sequence, Verified<Quorum>>,
     /// Present while a narrow tip waits for its quorum: the highest proposal that has one, and when to complain.
     awaited: Option<(Sequence, Time)>,
+    /// What would explain a stall, as of the last complaint of it or the end of the view.
+    pub stall: Stall,
 }
 
 impl Narrow {
@@ -115,6 +121,23 @@ impl Replica {
         })
     }
 
+    pub fn explain_stall(&self, host: &dyn Host) -> Stall {
+        let Some(panel) = self.narrow.seated else { return Stall::default() };
+        let needed = self.committee.panel_quorum(panel.len());
+        let lacks = |is_out: &dyn Fn(ValidatorId) -> bool| {
+            let is_in = |member: &ValidatorId| *member == self.me || !is_out(*member);
+            !is_in(&self.leader()) || panel.iter().filter(is_in).count() < needed
+        };
+        let is_ailing = |member| host.is_silent(member) || host.standing(member) >= Standing::Slow;
+        if !self.has_seen_certificate || lacks(&|member| host.is_leaving(member)) {
+            Stall::Departure
+        } else if lacks(&|member| host.is_leaving(member) || is_ailing(member)) {
+            Stall::Silence
+        } else {
+            Stall::Unexplained
+        }
+    }
+
     /// Complains of a panel that has stopped preparing, and of a leader that narrows before its time.
     pub fn watch_panel(&mut self, now: Time, host: &mut dyn Host) {
         let Some((tip, seating)) = self.tip.and_then(|tip| Some((tip, self.seating_of(tip, host)?))) else {
@@ -125,6 +148,11 @@ impl Replica {
         let unchecked = self.narrow.unchecked.keys().next_back().copied();
         let in_view = [self.locked(), self.anchor].into_iter().filter(|place| place.round == self.view);
         let prepared = in_view.map(|place| place.sequence).chain(unchecked).max().unwrap_or_default();
+        let waiting = seating.panel.filter(|_| tip.sequence > prepared);
+        self.narrow.seated = waiting.or(self.narrow.panel);
+        if waiting.is_some() && seating.handover.is_some() {
+            self.narrow.handed_over = Some(now);
+        }
         let patience = QUORUM_SLACK + host.round_trip();
         let is_dripping = self.backlog.age_beyond(now, prepared) > patience * BACKLOG_STALLS;
         let is_late =
@@ -136,7 +164,7 @@ impl Replica {
         }
         if is_late {
             self.complain(now, Reason::PanelStalled, host);
-        } else if self.narrow.panel.is_some() && self.schedule.reputation.wide().surely_holds(now) {
+        } else if self.narrow.panel.is_some() && self.schedule.reputation.must_surely_stay_wide(now) {
             self.complain(now, Reason::HastyPanel, host);
         }
     }

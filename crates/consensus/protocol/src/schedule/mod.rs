@@ -43,6 +43,13 @@ const WIDE_FOR_LONG: Duration = Duration::from_secs(8);
 const BENCH_FIRST: Duration = Duration::from_secs(10);
 const LATE_FIRST: Duration = Duration::from_secs(1);
 const WIDE_FIRST: Duration = Duration::from_millis(250);
+/// A wide minute adds about 40 ms to each wait, and a stall adds ten times that to a hundredth of them.
+const UNEARNED_FIRST: Duration = Duration::from_secs(60);
+const UNEARNED_LONGEST: Duration = Duration::from_secs(3600);
+const RELIEF_FIRST: Duration = Duration::from_secs(2);
+const RELIEF_LONGEST: Duration = Duration::from_secs(32);
+/// For so long after a change of view, a better place is worth an heir but not another change. Liars can keep changing the map.
+const UNREST: Duration = Duration::from_secs(30);
 const MOVE_FIRST: Duration = Duration::from_millis(250);
 const BACKSTOP_FIRST: Duration = Duration::from_secs(10);
 const BACKSTOP_LONGEST: Duration = Duration::from_secs(640);
@@ -59,6 +66,13 @@ pub struct Reputation {
     late: Vec<Probation>,
     /// While it holds, there is no panel.
     wide: Probation,
+    /// The same after a stall that no outage explains. Nor does the lead move for its place meanwhile, since the map shows
+    /// what liars choose to show.
+    unearned: Probation,
+    /// What `unearned` would be if every stall had counted, as it may have for the leader.
+    stalls: Probation,
+    /// While it holds, a slow leader stays. Its forerunner has only just made way, so the next would probably have to as well.
+    relief: Probation,
     /// While it holds, places count for nothing. Liars may fill the best site, and each would cost a stall.
     moves: Probation,
     /// The same after the backstop has acted, or the lead would go straight back to that site.
@@ -68,9 +82,9 @@ pub struct Reputation {
 
 impl Reputation {
     pub fn new(committee: Committee) -> Self {
-        let (each, wide, moves) =
-            (vec![Probation::default(); committee.numbers()], Probation::default(), Probation::default());
-        Self { bench: each.clone(), late: each, wide, moves, backstop: moves, rotation: Rotation::default() }
+        let each = vec![Probation::default(); committee.numbers()];
+        let (wide, unearned, stalls, relief, moves, backstop, rotation) = Default::default();
+        Self { bench: each.clone(), late: each, wide, unearned, stalls, relief, moves, backstop, rotation }
     }
 
     /// A newcomer has failed at nothing.
@@ -108,13 +122,42 @@ impl Reputation {
 
     /// A panel has stalled its view, with so many bytes of batches behind it. The more they are, the longer the network
     /// needs to work them off, and a second stall before that would add to the same waits.
-    pub fn panel_stalled(&mut self, now: Time, stalled_bytes: usize) {
+    pub fn panel_stalled(&mut self, now: Time, stalled_bytes: usize, cause: Stall) {
+        // Liars can fall silent too, so only one such stall passes for an outage.
+        if cause == Stall::Unexplained || cause == Stall::Silence && self.stalls.holds(now) {
+            self.unearned.strike_up_to(now, UNEARNED_FIRST, UNEARNED_LONGEST);
+        }
+        if cause != Stall::Departure {
+            self.stalls.strike_up_to(now, UNEARNED_FIRST, UNEARNED_LONGEST);
+        }
         self.wide.strike(now, WIDE_FIRST * (stalled_bytes / STALL_BYTES).clamp(1, STALL_WEIGHT_MAX) as u32);
     }
 
-    pub fn wide(&self) -> Probation {
-        self.wide
+    pub fn must_stay_wide(&self, now: Time) -> bool {
+        self.wide.holds(now) || self.unearned.holds(now)
     }
+
+    /// Whether the leader must know that too, although it may have counted otherwise.
+    pub fn must_surely_stay_wide(&self, now: Time) -> bool {
+        self.wide.surely_holds(now) || self.unearned.surely_holds(now)
+    }
+
+    /// A leader that is not leaving has named an heir.
+    pub fn leader_was_relieved(&mut self, now: Time) {
+        self.relief.strike_up_to(now, RELIEF_FIRST, RELIEF_LONGEST);
+    }
+}
+
+/// Why a panel had too few members at work, from the worst excuse to the best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stall {
+    /// They were up, and so was the leader.
+    Unexplained,
+    /// They or the leader had fallen silent or behind, or this validator did not see the stall.
+    #[default]
+    Silence,
+    /// They were [leaving](Host::is_leaving), or this validator has only just started.
+    Departure,
 }
 
 /// How well a validator would lead, from best to worst.
@@ -235,6 +278,7 @@ impl Schedule {
         if is_finished {
             let is_excused = now - tenure.since < SEATING_GRACE
                 || self.reputation.wide.may_hold(now, SEATING_GRACE)
+                || panel.is_none() && self.reputation.stalls.may_hold(now, SEATING_GRACE)
                 || panel.is_none() && self.reputation.late.iter().any(|late| late.holds(now));
             let delivered = if is_excused { self.wait_under(leader) } else { self.wait_with(leader, panel) };
             let crowd = self.committee.size().saturating_sub(LANDMARKS_MAX) as u32;
@@ -244,11 +288,12 @@ impl Schedule {
             };
             let from = tenure.misplaced.map_or(now, |(from, _)| from);
             let waits = delivered.zip(self.least_wait(now, host)).filter(is_worse);
+            let waits = waits.filter(|_| !self.reputation.unearned.holds(now));
             tenure.misplaced =
                 waits.map(|waits| (from, from + self.patience(now, from - tenure.since, waits, host)));
         }
         tenure.slow_since = self.is_too_slow(now, leader, host).then(|| tenure.slow_since.unwrap_or(now));
-        let is_over = tenure.misplaced.is_some_and(|(_, end)| now >= end)
+        let is_over = tenure.misplaced.is_some_and(|(_, end)| now >= end) && !self.is_restless(now)
             || tenure.slow_since.is_some_and(|since| now - since >= NOTICE);
         let is_spared = tenure.spared_until.is_some_and(|end| now < end);
         tenure
@@ -258,8 +303,14 @@ impl Schedule {
         is_over && !is_spared && self.reputation.do_places_count(now)
     }
 
+    /// A crash epoch has no liars, and no heirs.
+    fn is_restless(&self, now: Time) -> bool {
+        self.model == FaultModel::Byzantine && self.reputation.moves.held_within(now, UNREST)
+    }
+
     fn is_too_slow(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> bool {
-        matches!(host.standing(leader), Standing::Slow | Standing::Trailing)
+        let standing = host.standing(leader);
+        (standing == Standing::Trailing || standing == Standing::Slow && !self.reputation.relief.holds(now))
             && self.least_wait(now, host).is_some()
             && self.reputation.do_places_count(now)
     }
@@ -270,7 +321,9 @@ impl Schedule {
         let misplaced = self.tenure.as_ref().filter(|its| its.leader == me).and_then(|its| its.misplaced);
         let is_ending =
             misplaced.is_some_and(|(from, end)| now - from > PATIENCE + NOTICE && now + NOTICE >= end);
-        is_ending && self.reputation.do_places_count(now) || self.is_too_slow(now, me, host)
+        let may_move = self.reputation.do_places_count(now)
+            && !(self.reputation.relief.holds(now) && self.is_restless(now));
+        is_ending && may_move || self.is_too_slow(now, me, host) || host.is_leaving(me)
     }
 
     /// The leader has named an `heir`, who gets the time for a new survey, and can name its own once its `term` has ended.
@@ -301,8 +354,11 @@ impl Schedule {
         PATIENCE.max(self.map_interval() * 3 / 2) + (served / 2).min(PATIENCE_EARNED_MAX.mul_f64(weight))
     }
 
-    /// What clients would wait under `leader`, if another is better placed.
+    /// What clients would wait under `leader`, if another is better placed. Under one that is leaving they would wait for ever.
     pub fn remoteness(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> Option<Duration> {
+        if host.is_leaving(leader) {
+            return Some(Duration::MAX);
+        }
         self.wait_under(leader).filter(|wait| Some(*wait) > self.wait_of_well_placed(now, host))
     }
 

@@ -141,9 +141,7 @@ fn a_starved_leader_makes_way_without_a_change_of_view() {
     cost_of_a_starved_leader();
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the waits grow")]
 fn a_starved_leader_adds_little_to_the_waits_before_it_goes() {
     assert!(cost_of_a_starved_leader() < millis(80), "the waits grow");
 }

@@ -40,6 +40,7 @@ mod lone_signers;
 mod manifests;
 mod members;
 mod memory;
+mod night;
 mod old_keys;
 mod order;
 mod outrunning;

@@ -115,8 +115,9 @@ impl Core {
                 && (own.is_old(now, committee) || showing.afford(now, own.submitted + patience, price))
                 && self.peers.line.afford_resending(now, bytes * committee.size())
             {
+                let is_news = is_unproposed && own.reach != Reach::Dealt;
                 (own.reach, own.resend) = (Reach::Everybody, now + RESEND_FIRST);
-                match is_unproposed {
+                match is_news {
                     true => own.send(me, &mut self.outbox),
                     false => reminders.add(own, me, &mut self.outbox),
                 }
