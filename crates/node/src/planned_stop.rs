@@ -38,6 +38,11 @@ impl PlannedStop {
         if !gateway.owes_nothing() {
             self.owed = now;
         }
-        engine.is_drained() && now - self.owed.max(began) >= LINGER || now - began >= DRAIN_MAX
+        let is_late = now - began >= DRAIN_MAX;
+        if is_late {
+            let (duty, owes_answers) = (engine.duty(), self.owed == now);
+            tracing::warn!(duty, owes_answers, "stopping although it has not handed everything over");
+        }
+        is_late || engine.is_drained() && now - self.owed.max(began) >= LINGER
     }
 }

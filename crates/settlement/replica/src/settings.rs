@@ -49,7 +49,7 @@ impl Default for Settings {
             segment_bytes: SEGMENT_BYTES_DEFAULT,
             snapshot_period: Duration::from_secs(40),
             snapshot_every_transfers: 250_000,
-            delta_every_transfers: 200_000,
+            delta_every_transfers: 100_000,
             name_pages_per_run: 64,
             activity_marks_per_run: 1_000_000,
             retain: None,

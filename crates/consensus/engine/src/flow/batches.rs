@@ -46,7 +46,7 @@ impl Core {
 
     pub fn intake(&self) -> Result<Room, DropReason> {
         self.may_submit()?;
-        if self.has_closed_its_door() {
+        if self.has_closed_its_door() || self.is_returning() {
             return Err(DropReason::Behind);
         }
         let waiting_bytes = self.is_carrying().then(|| self.mempool.pool.own_loose_bytes());

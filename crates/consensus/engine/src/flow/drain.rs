@@ -35,13 +35,16 @@ impl Core {
         }
     }
 
-    /// Whether others would wait for this validator if it stopped now.
-    fn has_duties(&self) -> bool {
+    /// For what others would wait if this validator stopped now.
+    pub fn duty(&self) -> Option<&'static str> {
         let me = self.me();
-        self.has_steady_leader() && self.leader == Some(me)
-            || self.epoch.panel.is_some_and(|panel| panel.contains(me))
-            || self.router.is_relay()
-            || self.own_batches.oldest().is_some()
+        let duties = [
+            (self.has_steady_leader() && self.leader == Some(me), "leader"),
+            (self.epoch.panel.is_some_and(|panel| panel.contains(me)), "panel"),
+            (self.router.is_relay(), "relay"),
+            (self.own_batches.oldest().is_some(), "origin"),
+        ];
+        duties.into_iter().find_map(|(has, duty)| has.then_some(duty))
     }
 
     /// Without a quorum of voters that stay, nobody could take a duty over.
@@ -51,7 +54,7 @@ impl Core {
     }
 
     pub(super) fn review_drain(&mut self) {
-        if self.drain.is_some() && self.has_duties() && self.has_successors() {
+        if self.drain.is_some() && self.duty().is_some() && self.has_successors() {
             self.drain.iter_mut().for_each(|drain| drain.needed = self.now);
         }
     }

@@ -1,4 +1,4 @@
-//! Deltas: what the blocks since the newest snapshot have changed, in a file for every few seconds of a heavy load.
+//! Deltas: what the blocks since the newest snapshot have changed, in a file for every second or so of a heavy load.
 //!
 //! They only shorten a start's replay. So nothing waits for one, and a start passes over any that it cannot prove.
 

@@ -65,19 +65,29 @@ impl Cluster {
         }
     }
 
+    /// Begins a planned stop.
+    pub fn terminate(&mut self, machine: MachineId) {
+        self.give(machine, switchyard_engine::Input::Drain);
+    }
+
     /// A planned stop of these machines at once. It runs until the last process has ended.
     pub fn drain(&mut self, machines: &[MachineId]) {
-        machines.iter().for_each(|&machine| self.give(machine, switchyard_engine::Input::Drain));
+        machines.iter().for_each(|&machine| self.terminate(machine));
         while machines.iter().any(|&machine| self.machines[machine].is_running()) {
             self.run_for(Duration::from_millis(10));
-            for &machine in machines {
-                if self.machines[machine].process.as_ref().is_some_and(|its| its.engine.is_drained()) {
-                    let process = self.process(machine);
-                    process.executor.finish();
-                    process.chores.finish().expect("its disk works");
-                    self.kill(machine);
-                }
-            }
+        }
+    }
+
+    pub(super) fn stop_if_drained(&mut self, machine: MachineId) {
+        let Some(process) = self.machines[machine].process.as_mut().filter(|its| its.engine.is_drained()) else {
+            return;
+        };
+        process.executor.finish();
+        let (duty, saved) = (process.engine.duty(), process.chores.finish());
+        self.log(Detail::Events, format_args!("{machine} has drained, with the duty {duty:?} left"));
+        match saved {
+            Ok(()) => self.kill(machine),
+            Err(error) => self.disk_failed(machine, error.to_string()),
         }
     }
 

@@ -121,6 +121,7 @@ impl Cluster {
             }
         }
         self.run_schemer(machine);
+        self.stop_if_drained(machine);
     }
 
     fn carry_out(&mut self, machine: MachineId, output: Output) {

@@ -126,3 +126,23 @@ fn a_laggard_catches_up_although_its_line_narrows() {
 fn known_bug_a_laggard_whose_line_narrows_first_fills_it_with_repeated_requests() {
     catch_up_on_a_line_that_narrows(seconds(50));
 }
+
+/// When it may vote, it still lacks all that was committed while it fetched what it had missed.
+#[test]
+fn a_returning_validator_takes_no_payment_that_would_wait_for_its_backlog() {
+    let mut hardware = Hardware::new(8.0, 1000.0);
+    let mut cluster = quiet(Setup::on(hardware, "pbft", 4));
+    let laggard = cluster.others(&[cluster.leader().unwrap()])[2];
+    let load = Crowd { transfers_per_payment: 100, is_tagged: true, ..Crowd::at(&cluster.others(&[laggard])) };
+    cluster.add_crowd(load, 10_000);
+    cluster.kill(laggard);
+    cluster.run_for(seconds(3));
+    // Its executor is busy for 60% of the time even when it keeps up.
+    hardware.costs.transfer = std::time::Duration::from_micros(60);
+    cluster.set_hardware(laggard, hardware);
+    cluster.restart(laggard);
+    let own = cluster.add_crowd(Crowd::at(&[laggard]), 20);
+    let figures = cluster.measure(seconds(9));
+    let longest = figures.of(own).wait(100).expect("it has taken payments in the end");
+    assert!(longest < millis(500), "a payment has waited {longest:?}");
+}
