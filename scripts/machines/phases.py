@@ -10,7 +10,7 @@ from typing import Any
 from usage import Figures
 
 # The first four follow each other. The others lie within `proposal` and `certificate`.
-STAGES = ("intake", "proposal", "certificate", "receipt", "check", "execute", "fsync")
+STAGES = ("credit", "door", "intake", "proposal", "certificate", "receipt", "check", "execute", "fsync")
 SERIAL_THREADS = ("consensus", "executor", "log")
 # The long tail begins at this share of the machines.
 TAIL = 0.9

@@ -40,6 +40,8 @@ type Label = [(&'static str, &'static str); 1];
 /// Where a transfer's time goes. `docs/operations/monitoring.md` says where each starts and ends.
 #[derive(Clone, Copy)]
 pub enum Stage {
+    Credit,
+    Door,
     Intake,
     Proposal,
     Certificate,
@@ -51,13 +53,15 @@ pub enum Stage {
 }
 
 impl Stage {
-    const NAMES: [&str; 8] =
-        ["intake", "proposal", "certificate", "ordering", "receipt", "check", "execute", "fsync"];
+    const NAMES: [&str; 10] =
+        ["credit", "door", "intake", "proposal", "certificate", "ordering", "receipt", "check", "execute", "fsync"];
 }
 
 impl From<switchyard_gateway::Stage> for Stage {
     fn from(stage: switchyard_gateway::Stage) -> Self {
         match stage {
+            switchyard_gateway::Stage::Credit => Self::Credit,
+            switchyard_gateway::Stage::Door => Self::Door,
             switchyard_gateway::Stage::Intake => Self::Intake,
             switchyard_gateway::Stage::Ordering => Self::Ordering,
             switchyard_gateway::Stage::Answering => Self::Receipt,

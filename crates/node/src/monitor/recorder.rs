@@ -1,11 +1,13 @@
 //! The consensus thread's side of the monitor: it follows own batches, and publishes snapshots.
 //!
 //! `switchyard_stage_seconds` is a histogram with the label `stage`. Each sample is a batch or a piece of work, and not a
-//! transfer. A transfer's wait at its own validator is `intake`, `ordering` and `receipt`, one after another.
+//! transfer. A transfer's wait at its own validator is `door`, `intake`, `ordering` and `receipt`, one after another.
 //!
 //! | Stage | From | Until |
 //! |---|---|---|
-//! | `intake` | A batch's first submission arrives | The batch is checked and given to the engine |
+//! | `credit` | A stream has used up its credit | It is sent more |
+//! | `door` | A batch's first submission arrives | The batch is cut |
+//! | `intake` | The batch is cut | The batch is checked and given to the engine |
 //! | `ordering` | Then | Its block is certified |
 //! | ↳ `proposal` | The batch is given to the engine | This validator holds a proposal that names it, with all its other batches |
 //! | ↳ `certificate` | Then | Its block is certified |

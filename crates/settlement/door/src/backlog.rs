@@ -1,7 +1,9 @@
 //! One stream's submissions that wait for a batch, and how many more it may add.
 //!
-//! A burst looks like a flood until it has lasted. So a stream may queue freely, until one of its submissions has waited
-//! too long. It is then *flooding*, and may queue only what it has lately been served. The rest would wait in vain, and
+//! A stream with [credit](crate::credit) sends only what may wait, so its submissions stay until there is room.
+//!
+//! Any other client must be told by refusals, and its burst looks like a flood until it has lasted. So its stream may queue
+//! freely, until one of its submissions has waited too long. It is then *flooding*, and may queue only what it has lately been served. The rest would wait in vain, and
 //! is refused as it arrives.
 
 use std::collections::VecDeque;
@@ -19,6 +21,8 @@ pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(400);
 /// Submissions of this size, such as the parts of a file, may wait this long instead.
 const LARGE_SUBMISSION_BYTES: usize = 16 << 10;
 pub const TURN_WAIT_MAX: Duration = Duration::from_secs(3);
+/// What was sent on credit may wait for a third of an id's lifetime, which leaves time to try another validator.
+pub const CREDITED_WAIT_MAX: Duration = Duration::from_secs(20);
 /// What counts as lately. It is how long a flood's submissions wait here.
 const SERVED_MEMORY: Duration = Duration::from_millis(100);
 /// A stream that wants no more than this is light in any company.
@@ -107,6 +111,17 @@ impl<T: Queued> Backlog<T> {
     pub fn leave_unused(&mut self, room_bytes: usize) {
         if self.bytes == 0 {
             self.unused = self.unused.max(room_bytes.min(BACKLOG_BYTES_MAX) as f64);
+        }
+    }
+
+    /// For a stream with credit, moves to `overdue` what would expire, and what its client has gone elsewhere with.
+    pub fn expire(&mut self, now: Instant, overdue: &mut Vec<T>) {
+        let is_over = |(arrival, ticket): &mut (Instant, T)| {
+            now > *arrival + CREDITED_WAIT_MAX || ticket.is_abandoned()
+        };
+        while let Some((_, ticket)) = self.waiting.pop_front_if(is_over) {
+            self.bytes -= ticket.bytes();
+            overdue.push(ticket);
         }
     }
 

@@ -12,12 +12,15 @@ use switchyard_engine::{DropReason, Room};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 
 use crate::backlog::{BACKLOG_BYTES_MAX, Backlog};
-use crate::{Allowance, Charge};
+use crate::credit::{BACKLOG_BYTES_MIN, OFFERED_BYTES_MAX};
+use crate::{Allowance, Charge, Credit};
 
 /// What an answer adds to its submission, with the longest path. Set aside at the door.
 pub const ANSWER_OVERHEAD_BYTES: usize = 384;
 /// A client may hold so many times the memory that is free. However many flood, some is left for those that hold little.
 const HELD_PER_FREE_BYTE: usize = 8;
+/// A byte of the shortest submission takes under so many of memory, with its answer.
+const HELD_PER_SENT_BYTE: usize = 5;
 /// The pause after a cut that found no room.
 pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -25,10 +28,18 @@ pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub trait Queued {
     /// The size of the encoded submission.
     fn bytes(&self) -> usize;
+
+    /// Whether its stream has been closed, so that nobody would read its answer.
+    fn is_abandoned(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct StreamId(u64);
+pub struct StreamId {
+    number: u64,
+    has_credit: bool,
+}
 
 pub struct Door<T> {
     /// Covers each submission from its arrival until its answer is sent.
@@ -104,7 +115,12 @@ impl<T> Default for Door<T> {
 
 impl<T: Queued> Door<T> {
     pub fn new_stream(&self) -> StreamId {
-        StreamId(self.streams.fetch_add(1, Relaxed))
+        StreamId { number: self.streams.fetch_add(1, Relaxed), has_credit: false }
+    }
+
+    /// For a client that sends only on [`Credit`].
+    pub fn new_stream_with_credit(&self) -> StreamId {
+        StreamId { has_credit: true, ..self.new_stream() }
     }
 
     pub fn room(&self) -> Option<Room> {
@@ -130,13 +146,35 @@ impl<T: Queued> Door<T> {
         now: Instant,
         visitor: &'a Visitor,
         stream: StreamId,
+        credit: Option<&mut Credit>,
         bytes: usize,
     ) -> Admission<'a> {
-        let free_bytes = self.room().map_or(0, |room| room.window_bytes.min(room.bytes).min(room.line_bytes));
-        let backlogs = &mut self.queues.lock().backlogs;
-        let room_bytes =
-            backlogs.get_mut(&stream).map_or(bytes, |backlog| backlog.admit(now, bytes, free_bytes));
+        let room_bytes = credit.map(|credit| credit.spend(bytes)).unwrap_or_else(|| {
+            let free_bytes = self.free_bytes();
+            let backlogs = &mut self.queues.lock().backlogs;
+            backlogs.get_mut(&stream).map_or(bytes, |backlog| backlog.admit(now, bytes, free_bytes))
+        });
         Admission { whole: &self.allowance, visitor, room_bytes }
+    }
+
+    /// Renews a stream's credit. It may have waiting what it has lately been served, and its part of the window's free
+    /// room, as far as memory allows. One that `is_owed` no answer always gets some, since nothing else would wake it.
+    pub fn grant(&self, visitor: &Visitor, stream: StreamId, credit: &mut Credit, is_owed: bool) {
+        let (free_bytes, queues) = (self.free_bytes(), self.queues.lock());
+        let backlog = queues.backlogs.get(&stream);
+        let streams = queues.backlogs.len() + usize::from(backlog.is_none());
+        let (waiting_bytes, served_bytes) = backlog.map_or((0, 0), |its| (its.bytes, its.served_bytes()));
+        let offered_bytes = (free_bytes / streams).min(OFFERED_BYTES_MAX);
+        let backlog_bytes = (BACKLOG_BYTES_MIN + served_bytes + offered_bytes).min(BACKLOG_BYTES_MAX / 2);
+        // The margin is for a submission that begins on the last byte of credit, and for other streams' credit.
+        let kept_bytes = visitor.held.held_bytes() / HELD_PER_FREE_BYTE + 4 * BATCH_BYTES_MAX;
+        let memory_bytes = self.allowance.free_bytes().saturating_sub(kept_bytes) / HELD_PER_SENT_BYTE;
+        let bytes = backlog_bytes.saturating_sub(waiting_bytes).min(memory_bytes / streams);
+        credit.renew(if is_owed { bytes } else { bytes.max(BACKLOG_BYTES_MIN) });
+    }
+
+    fn free_bytes(&self) -> usize {
+        self.room().map_or(0, |room| room.window_bytes.min(room.bytes).min(room.line_bytes))
     }
 
     pub fn reserved_bytes(&self) -> usize {
@@ -202,7 +240,8 @@ impl<T: Queued> Door<T> {
 
     /// The same, while earlier cuts of so many `bytes` have yet to [use their room](Self::use_room).
     pub fn cut_after(&self, bytes: usize, now: Instant) -> Cut<T> {
-        self.queues.lock().cut(self.room().unwrap_or_default().less(bytes), now)
+        let room = self.room().map(|room| room.less(bytes));
+        self.queues.lock().cut(room, now)
     }
 }
 
@@ -213,7 +252,10 @@ impl<T: Queued> Queues<T> {
 
     /// Light streams go first, so that a file or a flood does not delay single transfers. Of the others, the one that has
     /// lately had the least goes first, so they get equal shares however much they offer.
-    fn cut(&mut self, room: Room, now: Instant) -> Cut<T> {
+    ///
+    /// There is no `room` while the validator is behind. Credit is then no reason to keep a client waiting.
+    fn cut(&mut self, room: Option<Room>, now: Instant) -> Cut<T> {
+        let (is_behind, room) = (room.is_none(), room.unwrap_or_default());
         for backlog in self.backlogs.values_mut() {
             backlog.pass_time(now);
             backlog.review_flood(now, room.window_bytes > 0);
@@ -224,7 +266,7 @@ impl<T: Queued> Queues<T> {
         backlogs
             .sort_unstable_by_key(|(stream, its)| (!its.is_light(most_bytes), its.served_bytes(), **stream));
         let (mut cut, mut taken) = (Cut { runs: Vec::new(), first_arrival: None, overdue: Vec::new() }, 0);
-        for (_, backlog) in backlogs {
+        for (stream, backlog) in backlogs {
             let (window_bytes, room_bytes) = match backlog.is_light(most_bytes) {
                 true => (room.bytes, room.bytes),
                 false => (room.window_bytes, room.bytes.saturating_sub(Room::RESERVED_BYTES)),
@@ -241,7 +283,10 @@ impl<T: Queued> Queues<T> {
             }
             cut.runs.extend(Some(run).filter(|run| !run.is_empty()));
             backlog.leave_unused(window_bytes.saturating_sub(taken));
-            backlog.shed(now, &mut cut.overdue);
+            match stream.has_credit && !is_behind {
+                true => backlog.expire(now, &mut cut.overdue),
+                false => backlog.shed(now, &mut cut.overdue),
+            }
         }
         self.backlogs.retain(|_, backlog| !backlog.is_spent());
         self.bytes = self.backlogs.values().map(|backlog| backlog.bytes).sum();
@@ -250,135 +295,4 @@ impl<T: Queued> Queues<T> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::backlog::{ROOM_WAIT_MAX, TURN_WAIT_MAX};
-
-    struct Ticket {
-        number: u64,
-        bytes: usize,
-    }
-
-    impl Queued for Ticket {
-        fn bytes(&self) -> usize {
-            self.bytes
-        }
-    }
-
-    fn tickets(numbers: std::ops::Range<u64>, bytes: usize) -> Vec<Ticket> {
-        numbers.map(|number| Ticket { number, bytes }).collect()
-    }
-
-    fn numbers(tickets: &[Ticket]) -> Vec<u64> {
-        tickets.iter().map(|ticket| ticket.number).collect()
-    }
-
-    #[test]
-    fn a_single_transfer_passes_a_large_file_and_has_room_kept_for_it() {
-        let (door, start) = (Door::default(), Instant::now());
-        door.push(start, door.new_stream(), tickets(0..10, 50_000));
-        door.push(start, door.new_stream(), tickets(10..11, 150));
-        let runs = |bytes| {
-            let room = Room { bytes, window_bytes: bytes, line_bytes: usize::MAX };
-            door.queues.lock().cut(room, start).runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
-        };
-        assert_eq!(runs(usize::MAX), [vec![10], vec![0, 1]]);
-        door.push(start, door.new_stream(), tickets(11..12, 150));
-        assert_eq!(runs(60_000), [vec![11]]);
-    }
-
-    #[test]
-    fn waiting_is_bounded_in_bytes_and_in_time() {
-        let (door, start) = (Door::default(), Instant::now());
-        let stream = door.new_stream();
-        assert!(door.push(start, stream, tickets(0..2, BACKLOG_BYTES_MAX / 2)).is_empty());
-        assert_eq!(numbers(&door.push(start, stream, tickets(2..3, 1))), [2]);
-        door.push(start, door.new_stream(), tickets(3..4, 150));
-        let overdue = |waited| numbers(&door.queues.lock().cut(Room::default(), start + waited).overdue);
-        assert_eq!(overdue(2 * ROOM_WAIT_MAX), [3]);
-        assert_eq!(overdue(TURN_WAIT_MAX + ROOM_WAIT_MAX), [0, 1]);
-    }
-
-    #[test]
-    fn a_file_stops_at_the_window_while_single_transfers_pass() {
-        let (door, start) = (Door::default(), Instant::now());
-        door.push(start, door.new_stream(), tickets(0..10, 50_000));
-        let cut = |window_bytes| {
-            let runs = door
-                .queues
-                .lock()
-                .cut(Room { bytes: 1 << 20, window_bytes, line_bytes: usize::MAX }, start)
-                .runs;
-            runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
-        };
-        assert_eq!(cut(1), [[0]]);
-        door.push(start, door.new_stream(), tickets(10..11, 150));
-        assert_eq!(cut(0), [[10]]);
-        assert_eq!(cut(50_001), [[1, 2]]);
-    }
-
-    const STEP: Duration = Duration::from_millis(10);
-
-    /// Each client offers so many submissions in every step, and the engine takes 100. Returns how many of each one's were
-    /// served in the second second, how many were refused as they came, and how many after a wait.
-    fn flood<const N: usize>(offers: [usize; N]) -> [[usize; 3]; N] {
-        let (door, start, mut counts) = (Door::default(), Instant::now(), [[0; 3]; N]);
-        let visitors = offers.map(|_| door.new_visitor());
-        for step in 0..200 {
-            let (now, counted) = (start + STEP * step, usize::from(step >= 100));
-            door.set_intake(Err(DropReason::Busy));
-            for (client, (visitor, offered)) in visitors.iter().zip(offers).enumerate() {
-                let mut admission = door.admit(now, visitor, visitor.calls, offered * 150);
-                let admitted = (0..offered).filter_map(|_| admission.reserve(150));
-                let admitted: Vec<_> =
-                    admitted.map(|_| Ticket { number: client as u64, bytes: 150 }).collect();
-                counts[client][1] += counted * (offered - admitted.len());
-                counts[client][1] += counted * door.push(now, visitor.calls, admitted).len();
-            }
-            door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes: 100 * 150, line_bytes: usize::MAX }));
-            let Cut { runs, overdue, first_arrival } = door.cut(now);
-            assert!(counted == 0 || now - first_arrival.unwrap() < ROOM_WAIT_MAX / 2);
-            runs.iter().flatten().for_each(|ticket| counts[ticket.number as usize][0] += counted);
-            overdue.iter().for_each(|ticket| counts[ticket.number as usize][2] += counted);
-        }
-        counts
-    }
-
-    #[test]
-    fn floods_get_equal_shares_beside_a_light_client_and_the_rest_is_refused_at_once() {
-        let [large, small, light] = flood([1_000, 150, 2]);
-        assert_eq!(light, [200, 0, 0]);
-        for [served, _, refused_late] in [large, small] {
-            assert!((4_700..5_100).contains(&served) && refused_late == 0, "{large:?}, {small:?}");
-        }
-    }
-
-    #[test]
-    fn a_flood_that_pauses_passes_for_a_light_client_only_once_the_window_has_had_room() {
-        let (door, start) = (Door::default(), Instant::now());
-        let stream = door.new_stream();
-        let cut_at = |waits, window_bytes| {
-            door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes, line_bytes: usize::MAX }));
-            let Cut { runs, overdue, .. } = door.cut(start + ROOM_WAIT_MAX * waits);
-            [runs.len(), overdue.len()]
-        };
-        door.push(start, stream, tickets(0..1_000, 150));
-        assert_eq!([cut_at(2, 0), cut_at(4, 0)], [[0, 1_000], [0, 0]]);
-        door.push(start + ROOM_WAIT_MAX * 4, stream, tickets(0..1, 150));
-        assert_eq!([cut_at(4, 0), cut_at(4, 1)], [[0, 0], [1, 0]]);
-        door.push(start + ROOM_WAIT_MAX * 4, stream, tickets(0..1, 150));
-        assert_eq!(cut_at(4, 0), [1, 0]);
-    }
-
-    #[test]
-    fn clients_that_hold_all_they_can_leave_memory_for_one_that_holds_little() {
-        for hoarders in [1, 8, 100] {
-            let (door, now) = (Door::<Ticket>::default(), Instant::now());
-            let reserve = |visitor: &Visitor| door.admit(now, visitor, visitor.calls, 150).reserve(150);
-            let visitors: Vec<_> = (0..hoarders).map(|_| door.new_visitor()).collect();
-            let _held: Vec<_> = visitors.iter().cycle().take(100_000).filter_map(reserve).collect();
-            assert!((CLIENT_BYTES_MAX * 7 / 8..CLIENT_BYTES_MAX).contains(&door.reserved_bytes()));
-            assert!(reserve(&visitors[0]).is_none() && reserve(&door.new_visitor()).is_some());
-        }
-    }
-}
+mod tests;

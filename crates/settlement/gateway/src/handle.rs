@@ -83,7 +83,11 @@ pub struct Health {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Stage {
-    /// From the arrival of a batch's first submission until the engine is given it.
+    /// From when a stream has used up its credit until it is sent more.
+    Credit,
+    /// From the arrival of a batch's first submission until the batch is cut.
+    Door,
+    /// From then until the engine is given it.
     Intake,
     /// From then until its commit.
     Ordering,

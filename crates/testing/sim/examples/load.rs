@@ -85,6 +85,9 @@ struct Args {
     /// Clients send what is refused or lost to a stand-in.
     #[arg(long)]
     fail_over: bool,
+    /// Clients send only on credit, and keep the rest.
+    #[arg(long)]
+    credit: bool,
     /// The seconds that one row covers.
     #[arg(long, default_value = "10")]
     every: std::num::NonZeroU64,
@@ -184,6 +187,7 @@ fn run(args: &Args, Run(steps): &Run) -> String {
             transfers_per_payment: args.transfers.get(),
             is_tagged: args.tagged,
             fails_over: args.fail_over,
+            has_credit: args.credit,
             ..Crowd::at(&origins)
         },
         WARM_UP_RATE,

@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_door::{Admission, StreamId, Visitor};
+use switchyard_door::{Admission, Credit, StreamId, Visitor};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::{EpochNumber, Height};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Status, Streaming};
 
+use super::lender::Lender;
 use super::ticket::{Reply, Ticket};
 use super::{BEHIND, BUSY};
 use crate::access::{Outcome, Visit};
@@ -29,7 +30,7 @@ pub async fn one(
     request: SubmitRequest,
 ) -> Result<ReceiptReply, Refusal> {
     let (replies, mut received) = mpsc::unbounded_channel();
-    Entrance::new(context, caller, None, replies).admit(vec![request.submission]);
+    Entrance::new(context, caller, None, replies).admit(vec![request.submission], None);
     let stopping = || context.refusal(Cause::OutcomeUnknown, "this validator is stopping");
     let reply = received.recv().await.ok_or_else(stopping)?;
     let receipt = reply.result?.receipt(&context.view, caller, EpochNumber(request.known_epoch)).await;
@@ -55,11 +56,16 @@ async fn serve(
     let shortener = request.metadata().contains_key(SHORT_INCLUSIONS_HEADER).then(Shortener::default);
     let visit = request.extensions().get::<Visit>().expect("only a client opens a stream").clone();
     let is_restricted = is_restricted(&request);
-    let (has_pulses, mut requests) = (request.metadata().contains_key(PULSES_HEADER), request.into_inner());
+    let has_credit = request.metadata().contains_key(CREDIT_HEADER);
+    // Pulses carry the grants while no answer does.
+    let has_pulses = has_credit || request.metadata().contains_key(PULSES_HEADER);
+    let mut requests = request.into_inner();
+    let stream = if has_credit { context.door.new_stream_with_credit() } else { context.door.new_stream() };
     let (replies, mut received) = mpsc::unbounded_channel();
-    let entrance = Entrance::new(&context, &outlet.caller, Some(context.door.new_stream()), replies);
+    let entrance = Entrance::new(&context, &outlet.caller, Some(stream), replies);
+    let lender = has_credit.then(|| Lender::new(&context, entrance.visitor, stream));
     let mut entrance = Some(Entrance { is_restricted, ..entrance });
-    let mut writer = Writer::new(&context, &outlet, visit, shortener);
+    let mut writer = Writer::new(&context, &outlet, visit, shortener, lender);
     if has_pulses {
         writer.pulse().await?;
     }
@@ -87,7 +93,10 @@ async fn serve(
                 }
                 (Some(request), Some(entrance)) => {
                     writer.owed += request.submissions.len();
-                    entrance.admit(request.submissions);
+                    entrance.admit(request.submissions, writer.lender.as_mut().map(|its| &mut its.credit));
+                    if writer.lender.as_mut().is_some_and(Lender::has_news) {
+                        writer.pulse().await?;
+                    }
                 }
                 _ => entrance = None,
             },
@@ -131,10 +140,10 @@ impl<'a> Entrance<'a> {
         }
     }
 
-    fn admit(&mut self, submissions: Vec<Bytes>) {
+    fn admit(&mut self, submissions: Vec<Bytes>, credit: Option<&mut Credit>) {
         let (door, now) = (&self.context.door, std::time::Instant::now());
         let bytes = submissions.iter().map(Bytes::len).sum();
-        let mut admission = door.room().map(|_| door.admit(now, self.visitor, self.stream, bytes));
+        let mut admission = Some(door.admit(now, self.visitor, self.stream, credit, bytes)).filter(|_| door.room().is_some());
         let mut tickets = Vec::with_capacity(submissions.len());
         for submission in submissions {
             let number = self.next_number;
@@ -198,6 +207,8 @@ struct Writer<'a> {
     message: Answers,
     /// For that message, if the client has asked for short inclusions.
     shortener: Option<Shortener>,
+    /// If the client has asked for credit.
+    lender: Option<Lender<'a>>,
     bytes: usize,
     /// How many submissions have no answer yet.
     owed: usize,
@@ -210,6 +221,7 @@ impl<'a> Writer<'a> {
         outlet: &'a Outlet<Answers>,
         visit: Visit,
         shortener: Option<Shortener>,
+        lender: Option<Lender<'a>>,
     ) -> Self {
         let (carried, message) = Default::default();
         Self {
@@ -219,6 +231,7 @@ impl<'a> Writer<'a> {
             carried,
             message,
             shortener,
+            lender,
             bytes: 0,
             owed: 0,
             sent_at: Instant::now(),
@@ -276,7 +289,10 @@ impl<'a> Writer<'a> {
         self.send(Answers { pulse: true, ..Answers::default() }).await
     }
 
-    async fn send(&mut self, message: Answers) -> Result<(), Status> {
+    async fn send(&mut self, mut message: Answers) -> Result<(), Status> {
+        if let Some(lender) = &mut self.lender {
+            lender.stamp(&mut message, self.owed > 0);
+        }
         self.outlet.send(vec![Answers { slow: self.context.is_slow.load(Relaxed), ..message }]).await?;
         self.sent_at = Instant::now();
         Ok(())

@@ -52,11 +52,11 @@ impl Intake {
     }
 
     fn run(&self) {
-        while let Some((runs, first_arrival, turn)) = self.cut() {
+        while let Some((runs, cut_at, turn)) = self.cut() {
             let bytes = bytes_of(&runs);
             let suspects = self.admit(runs, &turn);
             self.bytes_in_hand.fetch_sub(bytes, SeqCst);
-            (self.context.sources.observe)(Stage::Intake, first_arrival.elapsed());
+            (self.context.sources.observe)(Stage::Intake, cut_at.elapsed());
             self.take(suspects, |_, tickets| {
                 turn.wait();
                 tickets.into_iter().for_each(|ticket| self.junk.push(&self.context, ticket))
@@ -64,7 +64,7 @@ impl Intake {
         }
     }
 
-    /// Waits for the next batch's submissions, and tells when the first of them came. None once the door is closed.
+    /// Waits for the next batch's submissions, and tells when they were cut. None once the door is closed.
     fn cut(&self) -> Option<(Vec<Vec<Ticket>>, Instant, Turn)> {
         let (context, mut next) = (&*self.context, self.next.lock());
         while context.door.wait(next.due) {
@@ -77,7 +77,8 @@ impl Intake {
             if let Some(first_arrival) = first_arrival {
                 next.due = now + Duration::from_micros(context.batch_interval_us.load(Relaxed));
                 self.bytes_in_hand.fetch_add(bytes_of(&runs), SeqCst);
-                return Some((runs, first_arrival, next.turns.take()));
+                (context.sources.observe)(Stage::Door, now - first_arrival);
+                return Some((runs, now, next.turns.take()));
             }
             thread::sleep(ROOM_POLL_INTERVAL);
         }

@@ -6,6 +6,7 @@ mod answers;
 pub mod call;
 mod intake;
 mod junk;
+mod lender;
 mod pending;
 mod retries;
 mod ticket;

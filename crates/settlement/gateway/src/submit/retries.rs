@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use switchyard_api::{Cause, Refusal};
-use switchyard_door::{Allowance, Charge};
+use switchyard_door::{Allowance, Charge, Queued};
 use switchyard_ledger::{NameReader, Wanted, fate_by_name};
 use switchyard_replica::{Application, Search};
 use switchyard_types::*;

@@ -36,6 +36,10 @@ impl Queued for Ticket {
     fn bytes(&self) -> usize {
         self.submission.len()
     }
+
+    fn is_abandoned(&self) -> bool {
+        self.replies.is_closed()
+    }
 }
 
 impl Ticket {
@@ -53,10 +57,6 @@ impl Ticket {
             refusal.set_cause(Cause::OutcomeUnknown);
         }
         self.answer(Err(refusal));
-    }
-
-    pub fn is_abandoned(&self) -> bool {
-        self.replies.is_closed()
     }
 
     /// Panics unless its form has been checked.

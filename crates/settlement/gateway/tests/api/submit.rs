@@ -293,6 +293,35 @@ async fn an_engine_without_room_is_given_nothing() {
 }
 
 #[tokio::test]
+async fn a_stream_with_credit_waits_for_room_and_gets_more_credit_as_its_submissions_leave() {
+    let mut validator = Validator::new();
+    validator.gateway.set_intake(Err(DropReason::Busy));
+    let mut stream = validator.stream_with_headers(&[CREDIT_HEADER]).await;
+    assert_eq!(stream.replies.message().await.unwrap().unwrap().credit, FIRST_CREDIT_BYTES);
+    let bytes = encode(&validator.chain.pay(1, 2, 1)).len() as u64;
+    let own = Vec::from_iter((1..=FIRST_CREDIT_BYTES.div_ceil(bytes)).map(|n| validator.chain.pay(1, 2, n)));
+    stream.send(&own);
+    // Without credit they would be refused after sixteen pulses.
+    for _ in 0..30 {
+        let pulse = Answers { pulse: true, credit: FIRST_CREDIT_BYTES, ..Answers::default() };
+        assert_eq!(stream.replies.message().await.unwrap(), Some(pulse));
+    }
+
+    let room = switchyard_engine::Room { bytes: 1 << 20, window_bytes: 1 << 20, line_bytes: usize::MAX };
+    validator.gateway.set_intake(Ok(room));
+    let ours = validator.next_batch().await;
+    assert_eq!(ours, batch(&own));
+    while stream.replies.message().await.unwrap().unwrap().credit < 1 << 19 {}
+    validator.commit(vec![vec![ours]]).await;
+    loop {
+        let message = stream.replies.message().await.unwrap().unwrap();
+        if !message.pulse {
+            return assert_eq!(message.height, 1);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_hold_that_waits_for_the_clocks_is_busy_and_takes_no_payment_with_it() {
     let mut validator = Validator::new();
     validator

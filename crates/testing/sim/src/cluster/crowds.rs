@@ -1,6 +1,6 @@
 //! Clients that pay at a set rate whatever becomes of their payments, and the figures by which a load is judged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ pub struct Crowd {
     pub is_tagged: bool,
     /// A payment that is refused at the door, or whose validator is lost, goes to a stand-in. Otherwise it is given up.
     pub fails_over: bool,
+    /// It sends only on credit, and keeps the rest.
+    pub has_credit: bool,
 }
 
 impl Crowd {
@@ -35,6 +37,7 @@ impl Crowd {
             transfers_per_payment: 1,
             is_tagged: false,
             fails_over: false,
+            has_credit: false,
         }
     }
 }
@@ -50,6 +53,8 @@ pub(super) struct Paying {
     /// In millionths of a transfer.
     owed: u64,
     failover: Option<Failover>,
+    /// When each payment that waits for credit began, by its stream.
+    unsent: BTreeMap<(MachineId, usize), VecDeque<Time>>,
     tally: Tally,
 }
 
@@ -146,6 +151,7 @@ impl Cluster {
             transfers_per_second,
             last_turn: now,
             owed: 0,
+            unsent: BTreeMap::new(),
             tally,
         });
         self.agenda.at(now, Event::Crowd(id));
@@ -154,6 +160,12 @@ impl Cluster {
 
     pub fn set_rate(&mut self, crowd: CrowdId, transfers_per_second: u64) {
         self.crowds[crowd.0].transfers_per_second = transfers_per_second;
+    }
+
+    /// Ends the crowd's load, and gives up the payments that it has not sent.
+    pub fn withdraw(&mut self, crowd: CrowdId) {
+        self.set_rate(crowd, 0);
+        self.crowds[crowd.0].unsent.clear();
     }
 
     /// Runs for `span`, and says what happened in it.
@@ -202,6 +214,17 @@ impl Cluster {
             payments.splice(..0, again);
             payments.iter().for_each(|&(machine, _, since)| failover.note_sent(machine, since));
             self.crowds[id.0].failover = Some(failover);
+        }
+        let Paying { crowd, unsent, .. } = &mut self.crowds[id.0];
+        if crowd.has_credit {
+            for (machine, stream, since) in mem::take(&mut payments) {
+                unsent.entry((machine, stream)).or_default().push_back(since);
+            }
+            for (&(machine, stream), queue) in unsent.iter_mut().filter(|(_, queue)| !queue.is_empty()) {
+                let Some(process) = &mut self.machines[machine].process else { continue };
+                let count = process.gateway.credit((id, stream)).div_ceil(bytes).min(queue.len());
+                payments.extend(queue.drain(..count).map(|since| (machine, stream, since)));
+            }
         }
         let mut messages = BTreeMap::<_, Vec<_>>::new();
         for (machine, stream, since) in payments {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use switchyard_door::{Charge, Cut, Door, Queued, ROOM_POLL_INTERVAL, Visitor};
+use switchyard_door::{Charge, Credit, Cut, Door, Queued, ROOM_POLL_INTERVAL, StreamId, Visitor};
 use switchyard_engine::{DropReason, Input, Room};
 use switchyard_types::*;
 
@@ -14,13 +14,13 @@ use crate::Detail;
 use crate::hardware::Thread;
 use crate::trace::Brief;
 
-const UNLIMITED: Room = Room { bytes: usize::MAX, window_bytes: usize::MAX, line_bytes: usize::MAX };
+pub(super) const UNLIMITED: Room = Room { bytes: usize::MAX, window_bytes: usize::MAX, line_bytes: usize::MAX };
 
 pub(super) struct Gateway {
     pub door: Door<Ticket>,
     /// Stands for time zero. The door only compares times, so its value changes nothing.
     origin: Instant,
-    streams: BTreeMap<Option<(CrowdId, usize)>, Visitor>,
+    streams: BTreeMap<Option<(CrowdId, usize)>, Connection>,
     /// No batch leaves before this unless it is full.
     due: Time,
     /// The last cut found no room.
@@ -29,6 +29,21 @@ pub(super) struct Gateway {
     pending: BTreeMap<BatchId, Vec<Ticket>>,
     /// Those that were ordered before what they come after.
     out_of_order: Vec<Submission>,
+}
+
+/// A client's connection, with its one stream.
+struct Connection {
+    visitor: Visitor,
+    stream: StreamId,
+    credit: Option<Credit>,
+}
+
+impl Connection {
+    fn new(door: &Door<Ticket>, has_credit: bool) -> Self {
+        let visitor = door.new_visitor();
+        let stream = if has_credit { door.new_stream_with_credit() } else { visitor.calls };
+        Self { visitor, stream, credit: has_credit.then(Credit::default) }
+    }
 }
 
 pub(super) struct Ticket {
@@ -87,6 +102,12 @@ impl Gateway {
         !self.pending.is_empty() || !self.door.is_empty()
     }
 
+    pub fn credit(&mut self, stream: (CrowdId, usize)) -> usize {
+        let its = self.streams.entry(Some(stream)).or_insert_with(|| Connection::new(&self.door, true));
+        self.door.grant(&its.visitor, its.stream, its.credit.as_mut().unwrap(), true);
+        its.credit.as_ref().unwrap().unused_bytes()
+    }
+
     fn instant(&self, now: Time) -> Instant {
         self.origin + (now - Time(0))
     }
@@ -113,16 +134,17 @@ impl Cluster {
         let (mut tickets, mut refused) = (Vec::new(), Vec::new());
         let is_behind = gateway.door.room().is_none();
         let now = gateway.instant(now);
-        let visitor = &*gateway.streams.entry(stream).or_insert_with(|| gateway.door.new_visitor());
-        let mut admission =
-            gateway.door.admit(now, visitor, visitor.calls, message.iter().map(Sent::bytes).sum());
+        let Connection { visitor, stream, credit } =
+            gateway.streams.entry(stream).or_insert_with(|| Connection::new(&gateway.door, false));
+        let bytes = message.iter().map(Sent::bytes).sum();
+        let mut admission = gateway.door.admit(now, visitor, *stream, credit.as_mut(), bytes);
         for sent in message {
             match admission.reserve(sent.bytes()).filter(|_| !is_behind) {
                 None if is_limited => refused.push(sent),
                 _held => tickets.push(Ticket { sent, _held }),
             }
         }
-        let unplaced = gateway.door.push(now, visitor.calls, tickets);
+        let unplaced = gateway.door.push(now, *stream, tickets);
         refused
             .iter()
             .chain(unplaced.iter().map(|ticket| &ticket.sent))

@@ -108,9 +108,10 @@ impl Cluster {
     }
 
     fn end_turn(&mut self, machine: MachineId, outputs: Vec<Output>) {
-        let (now, process) = (self.now(), self.process(machine));
+        let (now, is_greedy, process) = (self.now(), self.machines[machine].is_greedy, self.process(machine));
         if process.limited.is_some() {
-            process.gateway.door.set_intake(process.engine.intake());
+            let heeded = |room| if is_greedy { super::gateway::UNLIMITED } else { room };
+            process.gateway.door.set_intake(process.engine.intake().map(heeded));
         }
         let deadline =
             if process.inbox.is_empty() { process.true_time(process.engine.deadline()) } else { now };

@@ -41,6 +41,8 @@ pub struct Machine {
     pub ignores_locks: bool,
     /// If it is a liar, it claims to be next to everybody.
     pub is_ambitious: bool,
+    /// Its door takes no notice of its window.
+    pub is_greedy: bool,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,
     /// How many snapshots it has taken from its peers.
@@ -166,6 +168,7 @@ impl Machine {
             vouched: false,
             ignores_locks: false,
             is_ambitious: false,
+            is_greedy: false,
             failure: None,
             downloads: 0,
             earlier_start: None,

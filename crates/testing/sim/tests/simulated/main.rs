@@ -57,5 +57,6 @@ mod suite;
 mod summonses;
 mod switches;
 mod trickling;
+mod triggers;
 mod tripping;
 mod upgrade;

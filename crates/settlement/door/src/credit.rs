@@ -1,0 +1,45 @@
+//! A stream's credit: how many bytes of submissions its client may have sent in all.
+//!
+//! Credit covers only the wait at the door, and is renewed as submissions leave for a batch. So it passes the origin's
+//! window on to the clients, who keep what does not fit.
+
+/// What a stream may send before its first grant, so that a light client never waits for one.
+pub const FIRST_CREDIT_BYTES: u64 = 64 << 10;
+/// What a stream may have waiting however little it is served. It keeps the door from running dry between two grants.
+pub(crate) const BACKLOG_BYTES_MIN: usize = 8 << 10;
+/// The most of the window's free room that one stream is offered. Credit cannot be taken back if the window then shrinks.
+pub(crate) const OFFERED_BYTES_MAX: usize = 1 << 20;
+
+/// One stream's account, which its connection keeps.
+pub struct Credit {
+    received: u64,
+    granted: u64,
+}
+
+impl Default for Credit {
+    fn default() -> Self {
+        Self { received: 0, granted: FIRST_CREDIT_BYTES }
+    }
+}
+
+impl Credit {
+    pub fn granted(&self) -> u64 {
+        self.granted
+    }
+
+    pub fn unused_bytes(&self) -> usize {
+        self.granted.saturating_sub(self.received) as usize
+    }
+
+    /// Counts a message of so many `bytes`, and returns the credit that it found.
+    pub(crate) fn spend(&mut self, bytes: usize) -> usize {
+        let unused = self.unused_bytes();
+        self.received += bytes as u64;
+        unused
+    }
+
+    /// Lets the stream send at least so many `bytes` more.
+    pub(crate) fn renew(&mut self, bytes: usize) {
+        self.granted = self.granted.max(self.received + bytes as u64);
+    }
+}
