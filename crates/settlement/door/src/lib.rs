@@ -9,5 +9,5 @@ mod credit;
 mod door;
 
 pub use allowance::{Allowance, Charge};
-pub use credit::{Credit, FIRST_CREDIT_BYTES};
+pub use credit::{Credit, FIRST_CREDIT_BYTES, PULSE_INTERVAL};
 pub use door::{ANSWER_OVERHEAD_BYTES, Admission, Cut, Door, Queued, ROOM_POLL_INTERVAL, StreamId, Visitor};

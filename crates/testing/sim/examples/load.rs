@@ -85,9 +85,12 @@ struct Args {
     /// Clients send what is refused or lost to a stand-in.
     #[arg(long)]
     fail_over: bool,
-    /// Clients send only on credit, and keep the rest.
+    /// The real client's core sends the payments, on credit.
     #[arg(long)]
-    credit: bool,
+    client: bool,
+    /// Ends each row with the wasted bytes for each transfer by cause, and the view changes by reason.
+    #[arg(long)]
+    causes: bool,
     /// The seconds that one row covers.
     #[arg(long, default_value = "10")]
     every: std::num::NonZeroU64,
@@ -187,7 +190,7 @@ fn run(args: &Args, Run(steps): &Run) -> String {
             transfers_per_payment: args.transfers.get(),
             is_tagged: args.tagged,
             fails_over: args.fail_over,
-            has_credit: args.credit,
+            runs_client: args.client,
             ..Crowd::at(&origins)
         },
         WARM_UP_RATE,
@@ -213,7 +216,7 @@ fn run(args: &Args, Run(steps): &Run) -> String {
             let wait = |percent| tally.wait(percent).map_or("-".into(), |wait| wait.as_millis().to_string());
             writeln!(
                 rows,
-                "{:>7.1} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
+                "{:>7.1} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}{}",
                 elapsed.as_secs_f64(),
                 figures.committed_per_second(),
                 (tally.refused as f64 / span.as_secs_f64()) as u64,
@@ -225,6 +228,7 @@ fn run(args: &Args, Run(steps): &Run) -> String {
                 figures.view_changes,
                 figures.usage.frames_dropped,
                 figures.usage.processor_time.div_duration_f64(figures.span) / args.validators as f64,
+                if args.causes { format!("  {}", figures.causes()) } else { String::new() },
             )
             .expect("a string takes anything");
         }

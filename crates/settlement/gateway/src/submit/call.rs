@@ -71,6 +71,7 @@ async fn serve(
     }
     let mark = || (Instant::now(), outlet.caller.read_bytes.load(Relaxed));
     let (mut idle_since, mut read_before) = mark();
+    let mut draining = context.is_draining.subscribe();
     loop {
         tokio::select! {
             biased;
@@ -86,6 +87,7 @@ async fn serve(
                 writer.pulse().await?;
                 continue;
             }
+            Ok(()) = draining.changed() => writer.send(Answers::default()).await?,
             request = requests.message(), if entrance.is_some() => match (request?, &mut entrance) {
                 (Some(request), _) if request.submissions.len() > MESSAGE_SUBMISSIONS_MAX => {
                     let detail = format!("a message holds up to {MESSAGE_SUBMISSIONS_MAX} submissions");
@@ -289,7 +291,8 @@ impl<'a> Writer<'a> {
         self.send(Answers { pulse: true, ..Answers::default() }).await
     }
 
-    async fn send(&mut self, mut message: Answers) -> Result<(), Status> {
+    async fn send(&mut self, message: Answers) -> Result<(), Status> {
+        let mut message = Answers { draining: *self.context.is_draining.borrow(), ..message };
         if let Some(lender) = &mut self.lender {
             lender.stamp(&mut message, self.owed > 0);
         }

@@ -1,14 +1,16 @@
 //! Clients that pay at a set rate whatever becomes of their payments, and the figures by which a load is judged.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use switchyard_engine::{ByCause, Counters};
 use switchyard_types::link::Lane;
 use switchyard_types::*;
 
 use super::failover::Failover;
 use super::gateway::Sent;
+use super::programs::Program;
 use super::{Cluster, Event, MachineId};
 
 /// The longest gap between two turns of a crowd.
@@ -24,8 +26,8 @@ pub struct Crowd {
     pub is_tagged: bool,
     /// A payment that is refused at the door, or whose validator is lost, goes to a stand-in. Otherwise it is given up.
     pub fails_over: bool,
-    /// It sends only on credit, and keeps the rest.
-    pub has_credit: bool,
+    /// The real client's core sends its payments, one for each of the machines. It heeds credit, and fails over by itself.
+    pub runs_client: bool,
 }
 
 impl Crowd {
@@ -37,7 +39,7 @@ impl Crowd {
             transfers_per_payment: 1,
             is_tagged: false,
             fails_over: false,
-            has_credit: false,
+            runs_client: false,
         }
     }
 }
@@ -53,8 +55,11 @@ pub(super) struct Paying {
     /// In millionths of a transfer.
     owed: u64,
     failover: Option<Failover>,
-    /// When each payment that waits for credit began, by its stream.
-    unsent: BTreeMap<(MachineId, usize), VecDeque<Time>>,
+    /// By their members' machines.
+    programs: BTreeMap<MachineId, Program>,
+    /// They do not run before then. The payments that fall due meanwhile wait for them, each with its machine and time.
+    frozen_until: Time,
+    unbegun: Vec<(MachineId, Time)>,
     tally: Tally,
 }
 
@@ -66,6 +71,8 @@ pub struct Tally {
     pub committed: u64,
     /// At the door, or by the ledger.
     pub refused: u64,
+    /// Sent again by the real client.
+    pub copies: u64,
     waits: Vec<Duration>,
 }
 
@@ -85,6 +92,9 @@ pub struct Figures {
     pub usage: Usage,
     /// As the median validator has counted them.
     pub view_changes: u64,
+    /// What the mean honest validator has counted, by name.
+    pub view_change_reasons: BTreeMap<String, f64>,
+    pub wasted_bytes: BTreeMap<String, f64>,
     validators: usize,
     tallies: Vec<Tally>,
 }
@@ -102,12 +112,18 @@ impl Paying {
         if self.failover.as_mut().is_some_and(|failover| !failover.note_answer(machine, began)) {
             return;
         }
-        if fate != Fate::Included {
-            self.tally.refused += self.crowd.transfers_per_payment as u64;
-            return;
-        }
-        self.tally.committed += self.crowd.transfers_per_payment as u64;
-        self.tally.waits.push(now - began);
+        self.count_end((fate == Fate::Included).then(|| now - began));
+    }
+
+    /// Only a payment that was committed has a `wait`.
+    pub fn count_end(&mut self, wait: Option<Duration>) {
+        let count = if wait.is_some() { &mut self.tally.committed } else { &mut self.tally.refused };
+        *count += self.crowd.transfers_per_payment as u64;
+        self.tally.waits.extend(wait);
+    }
+
+    pub fn count_sending(&mut self, is_copy: bool) {
+        self.tally.copies += if is_copy { self.crowd.transfers_per_payment as u64 } else { 0 };
     }
 }
 
@@ -134,6 +150,16 @@ impl Figures {
         bytes / self.validators as u64 / self.committed().max(1)
     }
 
+    /// The causes of at least one wasted byte for each committed transfer, and the reasons for view changes.
+    pub fn causes(&self) -> String {
+        let wasted =
+            self.wasted_bytes.iter().map(|(cause, bytes)| (cause, bytes / self.committed().max(1) as f64));
+        let wasted =
+            wasted.filter(|(_, each)| *each >= 1.0).map(|(cause, each)| format!("{cause}={each:.0}"));
+        let reasons = self.view_change_reasons.iter().map(|(reason, count)| format!("{reason}:{count:.1}"));
+        Vec::from_iter(wasted.chain(reasons)).join(" ")
+    }
+
     fn committed(&self) -> u64 {
         self.tallies.iter().map(|tally| tally.committed).sum()
     }
@@ -151,7 +177,9 @@ impl Cluster {
             transfers_per_second,
             last_turn: now,
             owed: 0,
-            unsent: BTreeMap::new(),
+            programs: BTreeMap::new(),
+            frozen_until: now,
+            unbegun: Vec::new(),
             tally,
         });
         self.agenda.at(now, Event::Crowd(id));
@@ -165,7 +193,12 @@ impl Cluster {
     /// Ends the crowd's load, and gives up the payments that it has not sent.
     pub fn withdraw(&mut self, crowd: CrowdId) {
         self.set_rate(crowd, 0);
-        self.crowds[crowd.0].unsent.clear();
+        self.crowds[crowd.0].programs.values_mut().for_each(Program::give_up_unsent);
+    }
+
+    /// Takes the processor from the crowd's programs for this `span`.
+    pub fn freeze_crowd(&mut self, crowd: CrowdId, span: Duration) {
+        self.crowds[crowd.0].frozen_until = self.now() + span;
     }
 
     /// Runs for `span`, and says what happened in it.
@@ -174,7 +207,11 @@ impl Cluster {
             let of = |machine| cluster.status(machine).map_or(0, |status| status.counters.view_changes);
             Vec::from_iter(cluster.everyone().into_iter().map(of))
         };
-        let before = view_changes(self);
+        let counters = |cluster: &Self| {
+            let of = |machine| Some((machine, cluster.status(machine)?.counters));
+            BTreeMap::from_iter(cluster.honest().into_iter().filter_map(of))
+        };
+        let (before, counted) = (view_changes(self), counters(self));
         self.usage = Usage::default();
         self.crowds.iter_mut().for_each(|paying| paying.tally = Tally::default());
         self.run_for(span);
@@ -183,8 +220,28 @@ impl Cluster {
         let mut changes = view_changes(self);
         changes.iter_mut().zip(before).for_each(|(count, before)| *count = count.saturating_sub(before));
         changes.sort_unstable();
-        let validators = self.setup.validators;
-        Figures { span, usage: self.usage, view_changes: changes[validators / 2], validators, tallies }
+        let (validators, counters) = (self.setup.validators, counters(self));
+        let mean = |family: fn(&Counters) -> &ByCause| {
+            let mut means = BTreeMap::<String, f64>::new();
+            for (machine, now) in &counters {
+                for (cause, count) in family(now).iter() {
+                    let before = counted.get(machine).map_or(0, |before| family(before).of(cause));
+                    *means.entry(cause.into()).or_default() +=
+                        count.saturating_sub(before) as f64 / counters.len() as f64;
+                }
+            }
+            means.retain(|_, mean| *mean > 0.0);
+            means
+        };
+        Figures {
+            span,
+            usage: self.usage,
+            view_changes: changes[validators / 2],
+            view_change_reasons: mean(|counters| &counters.view_change_reasons),
+            wasted_bytes: mean(|counters| &counters.wasted_bytes),
+            validators,
+            tallies,
+        }
     }
 
     pub(super) fn crowd_payment(&mut self, crowd: CrowdId) -> Submission {
@@ -194,6 +251,19 @@ impl Cluster {
 
     fn payment_of(&mut self, transfers: usize, is_tagged: bool) -> Submission {
         if is_tagged { self.tagged_payment(transfers) } else { self.payment(transfers) }
+    }
+
+    fn run_programs(&mut self, id: CrowdId) {
+        let (now, paying) = (self.now(), &mut self.crowds[id.0]);
+        if now < paying.frozen_until {
+            return;
+        }
+        let (mut programs, bytes) = (mem::take(&mut paying.programs), paying.payment_bytes);
+        for (home, began) in mem::take(&mut paying.unbegun) {
+            programs.entry(home).or_insert_with(|| Program::new(self, id, home)).pay(now, began, bytes);
+        }
+        programs.values_mut().for_each(|program| program.run(self));
+        self.crowds[id.0].programs = programs;
     }
 
     pub(super) fn run_crowd(&mut self, id: CrowdId) {
@@ -208,23 +278,16 @@ impl Cluster {
             (*owed, tally.offered) = (rest, tally.offered + transfers);
             payments.push((self.dice.pick(&crowd.machines), self.dice.below(crowd.streams_per_machine), now));
         }
+        if crowd.runs_client {
+            self.crowds[id.0].unbegun.extend(payments.into_iter().map(|(home, _, began)| (home, began)));
+            return self.run_programs(id);
+        }
         if let Some(mut failover) = self.crowds[id.0].failover.take() {
             let again = failover.take_due(self).into_iter().map(|(machine, since)| (machine, 0, since));
             payments.iter_mut().for_each(|(machine, ..)| *machine = failover.choose(self, *machine));
             payments.splice(..0, again);
             payments.iter().for_each(|&(machine, _, since)| failover.note_sent(machine, since));
             self.crowds[id.0].failover = Some(failover);
-        }
-        let Paying { crowd, unsent, .. } = &mut self.crowds[id.0];
-        if crowd.has_credit {
-            for (machine, stream, since) in mem::take(&mut payments) {
-                unsent.entry((machine, stream)).or_default().push_back(since);
-            }
-            for (&(machine, stream), queue) in unsent.iter_mut().filter(|(_, queue)| !queue.is_empty()) {
-                let Some(process) = &mut self.machines[machine].process else { continue };
-                let count = process.gateway.credit((id, stream)).div_ceil(bytes).min(queue.len());
-                payments.extend(queue.drain(..count).map(|since| (machine, stream, since)));
-            }
         }
         let mut messages = BTreeMap::<_, Vec<_>>::new();
         for (machine, stream, since) in payments {

@@ -29,7 +29,7 @@ fn hardware() -> Hardware {
 }
 
 fn crowd(machines: &[MachineId]) -> Crowd {
-    Crowd { transfers_per_payment: 20, is_tagged: true, has_credit: true, ..Crowd::at(machines) }
+    Crowd { transfers_per_payment: 20, is_tagged: true, runs_client: true, ..Crowd::at(machines) }
 }
 
 impl Night {
@@ -72,9 +72,10 @@ fn recovers(name: &str, round_trips: fn() -> Vec<Vec<u64>>, trigger: fn(&mut Nig
         let lines: f64 = night.spans.iter().map(|its| its.committed_per_second() as f64 * its.span.as_secs_f64()).sum();
         let ratio = bytes as f64 / VALIDATORS as f64 / lines / calm.bytes_per_transfer(&Lane::ALL) as f64;
         let views: u64 = night.spans.iter().map(|its| its.view_changes).sum();
+        let copies: u64 = night.spans.iter().map(|its| its.of(night.busy).copies + its.of(night.light).copies).sum();
         let is_ok = (0..2).all(|crowd| after[crowd] < before[crowd] * 3 / 2) && ratio <= 1.3;
         let spans = Vec::from_iter(night.spans.iter().map(|its| night.show(its))).join(" ");
-        println!("ROW {name:9} {:8} {} x{ratio:.2} v{views} calm {} | {spans}", protocol.name, if is_ok { "ok  " } else { "FAIL" }, night.show(&calm));
+        println!("ROW {name:9} {:8} {} x{ratio:.2} v{views} c{copies} calm {} | {spans}", protocol.name, if is_ok { "ok  " } else { "FAIL" }, night.show(&calm));
         faults.extend((!is_ok).then_some(protocol.name));
     }
     assert!(faults.is_empty(), "{faults:?}");
@@ -146,5 +147,15 @@ fn after_validators_have_flooded() {
         (0..3).for_each(|_| night.endure(seconds(2)));
         (0..3).for_each(|machine| night.cluster.machines[machine].is_greedy = false);
         night.cluster.withdraw(flood);
+    });
+}
+
+#[test]
+fn after_a_busy_client_was_starved() {
+    recovers("starved", wan5, |night| {
+        for _ in 0..3 {
+            night.cluster.freeze_crowd(night.busy, millis(900));
+            night.endure(seconds(1));
+        }
     });
 }
