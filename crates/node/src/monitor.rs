@@ -53,8 +53,18 @@ pub enum Stage {
 }
 
 impl Stage {
-    const NAMES: [&str; 10] =
-        ["credit", "door", "intake", "proposal", "certificate", "ordering", "receipt", "check", "execute", "fsync"];
+    const NAMES: [&str; 10] = [
+        "credit",
+        "door",
+        "intake",
+        "proposal",
+        "certificate",
+        "ordering",
+        "receipt",
+        "check",
+        "execute",
+        "fsync",
+    ];
 }
 
 impl From<switchyard_gateway::Stage> for Stage {

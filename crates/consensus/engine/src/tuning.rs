@@ -188,7 +188,7 @@ pub const START_GRACE_PER_VALIDATOR: Duration = ms(16);
 pub const BUSY_DISK_WAIT: Duration = ms(20);
 /// How long a batch may queue before its window narrows: once to be proposed, and once more to be committed.
 pub const QUEUEING_MAX: Duration = ms(120);
-/// While nothing queues, a window holds what commits in this time: room for six times the usual rate on a
+/// While nothing queues, a window grows to the most that commits in this time: room for six times the usual rate on a
 /// worldwide network. It is also how long an overload's first batches wait, at the most.
 pub const BURST_MEMORY: Duration = ms(1000);
 /// How long after a proposal its batches may come, beside a round trip.

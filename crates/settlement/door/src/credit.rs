@@ -59,6 +59,8 @@ impl Credit {
 
     /// Lets the stream send at least so many `bytes` more.
     pub(crate) fn renew(&mut self, bytes: usize) {
-        self.granted = self.granted.max(self.received + bytes as u64);
+        if bytes > 0 {
+            self.granted = self.granted.max(self.received + bytes as u64);
+        }
     }
 }

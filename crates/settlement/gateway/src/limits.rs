@@ -89,8 +89,12 @@ pub const FETCHES_PER_SECOND_MAX: u32 = 1_000;
 pub const FETCH_TURN_BYTES: usize = 96 << 10;
 /// What history may always take of the line, however long payments queue on it.
 pub const HISTORY_BYTES_PER_SECOND_MIN: f64 = 500e3;
-/// A read that would wait longer than this for its turn is answered `busy`.
+/// How long a read waits for its turn if it is among those that a connection may have in flight, and how long otherwise.
+pub const READ_PATIENCE: Duration = Duration::from_secs(5);
 pub const READ_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A longer reply is made only while the connection has no more than so many bytes of others unsent.
+pub const SHORT_REPLY_BYTES_MAX: usize = 16 << 10;
+pub const UNSENT_REPLIES_BYTES_MAX: usize = 512 << 10;
 pub const READS_OPEN_MAX: usize = 8192;
 /// How many threads read the disk for look-ups of receipts, for followers, and for all else.
 pub const LOOKUP_READS_MAX: usize = 2;

@@ -80,6 +80,8 @@ pub struct Caller {
     /// All that its socket has read and written.
     pub read_bytes: AtomicUsize,
     pub written_bytes: AtomicUsize,
+    /// Of replies that have been encoded, and wait for the socket.
+    pub unsent_bytes: AtomicUsize,
     pub has_submitted: AtomicBool,
     pub has_followed: AtomicBool,
     pub lanes: Lanes,
@@ -191,6 +193,7 @@ impl Caller {
             hidden: Mutex::new(Hidden { unread_calls: 0, unread, open_calls: 0, ended_calls: 0, tables }),
             read_bytes: 0.into(),
             written_bytes: 0.into(),
+            unsent_bytes: 0.into(),
             has_submitted: false.into(),
             has_followed: false.into(),
             lanes: Lanes::default(),

@@ -151,7 +151,8 @@ impl Core {
         self.mempool.pool.credit.pass_time(step.proposal.time);
         used.iter().for_each(|&batch| self.mempool.pool.credit.note_commit(batch));
         let age = self.peers.network_time(self.now) - step.proposal.time;
-        let fetched = self.mempool.commit(&self.outlook(), step, age, before);
+        let fetched =
+            self.mempool.commit(&self.outlook(), step, age, self.backlog.is_recent(self.now), before);
         // A carried batch has no origin here either.
         if !self.is_carrying() {
             fetched.into_iter().for_each(|batch| self.name_withholder(batch, Some(age)));

@@ -96,6 +96,7 @@ impl Core {
             early: vec![Default::default(); committee.numbers()],
             evidence,
             laggards: BTreeMap::new(),
+            backlog: Default::default(),
             timers: Timers::default(),
             leader: None,
             work_stirred: false,

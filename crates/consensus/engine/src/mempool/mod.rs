@@ -30,7 +30,7 @@ use self::manifests::Manifests;
 use self::pool::{Arrival, Pool, Pooled, Queued};
 use self::quarantine::Quarantine;
 use self::reports::Reports;
-use self::window::Window;
+use self::window::{Sample, Window};
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{
     BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, LATENESS_MEMORY, LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER,
@@ -97,9 +97,10 @@ pub struct Mempool {
     pub arrears: Arrears,
     pub quarantine: Quarantine,
     reports: Reports,
-    /// For the batches in uncertified proposals.
+    /// For the batches in uncertified proposals. It keeps an overload's queue in the pool, where origins take turns even if
+    /// some ignore their own windows.
     pipeline: Window,
-    /// For this validator's uncommitted batches. Only their wait for a proposal narrows it, so liars cannot.
+    /// For this validator's uncommitted batches. Only their wait for a proposal narrows it.
     own_window: Window,
     /// How much longer they take if the leader must fetch them. That is no queue, and must not narrow the window.
     pub detour: Duration,
@@ -199,7 +200,7 @@ impl Mempool {
     /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,
     /// the checks and the ledger, where one large one would pass each stage whole, and overflow the queues.
     pub fn dealing_bytes_per_second(&self) -> f64 {
-        DEALING_BYTES_PER_SECOND_MIN + self.pipeline.easy_bytes_per_second()
+        DEALING_BYTES_PER_SECOND_MIN + self.pipeline.bytes(0, None) as f64 / BURST_MEMORY.as_secs_f64()
     }
 
     pub fn own_batch(&self, id: BatchId) -> Option<&Pooled> {
@@ -289,11 +290,10 @@ impl Mempool {
         carried.map(|(_, held)| held.batch.clone()).collect()
     }
 
-    /// Call it before a new view's first commit. The pause says nothing of what the network can carry, and windows that
-    /// had faded in it would be at their narrowest just when there is a backlog to work off.
+    /// Call it before a new view's first commit. The pause says nothing of what the network can carry.
     pub fn end_outage(&mut self) {
-        self.own_window.skip(BURST_MEMORY);
-        self.pipeline.skip(BURST_MEMORY);
+        self.own_window.end_outage();
+        self.pipeline.end_outage();
         self.load.skip(BURST_MEMORY);
     }
 
@@ -304,7 +304,15 @@ impl Mempool {
     }
 
     /// Drops the batches that `step` has used, and returns those that had to be fetched. It was proposed `age` ago.
-    pub fn commit(&mut self, outlook: &Outlook, step: &Step, age: Duration, after: Height) -> Vec<BatchRef> {
+    /// This machine `has_backlog` if work has lately queued on it.
+    pub fn commit(
+        &mut self,
+        outlook: &Outlook,
+        step: &Step,
+        age: Duration,
+        has_backlog: bool,
+        after: Height,
+    ) -> Vec<BatchRef> {
         let newest =
             self.pool.queue(self.me).rev().take_while(|queued| outlook.now - queued.since < QUEUEING_MAX);
         let newest_bytes = newest.skip(1).map(|queued| queued.id.bytes as usize).sum();
@@ -323,8 +331,10 @@ impl Mempool {
             (outlook.trip + self.detour + QUEUEING_MAX, 2 * outlook.round_trip + QUEUEING_MAX);
         // The proposal's way to this validator is a part of both times.
         let stay_max = own_wait_max + age.saturating_sub(outlook.trip / 2);
-        self.own_window.commit(outlook.now, own_bytes, stay_max, own_wait > own_wait_max);
-        self.pipeline.commit(outlook.now, step.proposal.batch_bytes(), age_max, age > age_max);
+        let lateness = own_wait.saturating_sub(own_wait_max);
+        self.own_window.commit(outlook.now, Sample { bytes: own_bytes, stay_max, lateness, has_backlog });
+        let (bytes, lateness) = (step.proposal.batch_bytes(), age.saturating_sub(age_max));
+        self.pipeline.commit(outlook.now, Sample { bytes, stay_max: age_max, lateness, has_backlog });
         self.deadline.note_commit();
         unused.iter().for_each(|batch| self.pool.unpin(batch.id));
         self.reports.forget(used);

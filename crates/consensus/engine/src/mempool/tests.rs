@@ -477,11 +477,12 @@ fn missing_pieces_give_a_leader_one_fetch_more_and_no_longer() {
 #[test]
 fn a_change_of_view_leaves_the_windows_and_the_load_as_they_were() {
     let (mut mempool, later) = (mempool(), Time(0) + ms(700));
-    mempool.own_window.commit(Time(0), 4 << 20, ms(300), false);
+    let sample = |bytes, lateness| Sample { bytes, stay_max: ms(300), lateness, has_backlog: true };
+    mempool.own_window.commit(Time(0), sample(4 << 20, ms(0)));
     mempool.load.commit(Time(0), 4 << 20, 4 << 20);
     let before = (mempool.room(Time(0)), mempool.load.last_weight());
     mempool.end_outage();
-    mempool.own_window.commit(later, 0, ms(300), true);
+    mempool.own_window.commit(later, sample(0, ms(700)));
     mempool.load.commit(later, 0, 0);
     assert_eq!((mempool.room(later), mempool.load.last_weight()), before);
 }

@@ -1,133 +1,133 @@
-    use super::*;
-    use crate::backlog::{CREDITED_WAIT_MAX, ROOM_WAIT_MAX, TURN_WAIT_MAX};
 
-    struct Ticket {
-        number: u64,
-        bytes: usize,
+use super::*;
+use crate::backlog::{CREDITED_WAIT_MAX, ROOM_WAIT_MAX, TURN_WAIT_MAX};
+
+struct Ticket {
+    number: u64,
+    bytes: usize,
+}
+
+impl Queued for Ticket {
+    fn bytes(&self) -> usize {
+        self.bytes
     }
+}
 
-    impl Queued for Ticket {
-        fn bytes(&self) -> usize {
-            self.bytes
+fn tickets(numbers: std::ops::Range<u64>, bytes: usize) -> Vec<Ticket> {
+    numbers.map(|number| Ticket { number, bytes }).collect()
+}
+
+fn numbers(tickets: &[Ticket]) -> Vec<u64> {
+    tickets.iter().map(|ticket| ticket.number).collect()
+}
+
+#[test]
+fn a_single_transfer_passes_a_large_file_and_has_room_kept_for_it() {
+    let (door, start) = (Door::default(), Instant::now());
+    door.push(start, door.new_stream(), tickets(0..10, 50_000));
+    door.push(start, door.new_stream(), tickets(10..11, 150));
+    let runs = |bytes| {
+        let room = Room { bytes, window_bytes: bytes, line_bytes: usize::MAX };
+        door.queues.lock().cut(Some(room), start).runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
+    };
+    assert_eq!(runs(usize::MAX), [vec![10], vec![0, 1]]);
+    door.push(start, door.new_stream(), tickets(11..12, 150));
+    assert_eq!(runs(60_000), [vec![11]]);
+}
+
+#[test]
+fn waiting_is_bounded_in_bytes_and_in_time() {
+    let (door, start) = (Door::default(), Instant::now());
+    let stream = door.new_stream();
+    assert!(door.push(start, stream, tickets(0..2, BACKLOG_BYTES_MAX / 2)).is_empty());
+    assert_eq!(numbers(&door.push(start, stream, tickets(2..3, 1))), [2]);
+    door.push(start, door.new_stream(), tickets(3..4, 150));
+    let overdue = |waited| numbers(&door.queues.lock().cut(Some(Room::default()), start + waited).overdue);
+    assert_eq!(overdue(2 * ROOM_WAIT_MAX), [3]);
+    assert_eq!(overdue(TURN_WAIT_MAX + ROOM_WAIT_MAX), [0, 1]);
+}
+
+#[test]
+fn a_file_stops_at_the_window_while_single_transfers_pass() {
+    let (door, start) = (Door::default(), Instant::now());
+    door.push(start, door.new_stream(), tickets(0..10, 50_000));
+    let cut = |window_bytes| {
+        let runs = door
+            .queues
+            .lock()
+            .cut(Some(Room { bytes: 1 << 20, window_bytes, line_bytes: usize::MAX }), start)
+            .runs;
+        runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
+    };
+    assert_eq!(cut(1), [[0]]);
+    door.push(start, door.new_stream(), tickets(10..11, 150));
+    assert_eq!(cut(0), [[10]]);
+    assert_eq!(cut(50_001), [[1, 2]]);
+}
+
+const STEP: Duration = Duration::from_millis(10);
+
+/// Each client offers so many submissions in every step, and the engine takes 100. Returns how many of each one's were
+/// served in the second second, how many were refused as they came, and how many after a wait.
+fn flood<const N: usize>(offers: [usize; N]) -> [[usize; 3]; N] {
+    let (door, start, mut counts) = (Door::default(), Instant::now(), [[0; 3]; N]);
+    let visitors = offers.map(|_| door.new_visitor());
+    for step in 0..200 {
+        let (now, counted) = (start + STEP * step, usize::from(step >= 100));
+        door.set_intake(Err(DropReason::Busy));
+        for (client, (visitor, offered)) in visitors.iter().zip(offers).enumerate() {
+            let mut admission = door.admit(now, visitor, visitor.calls, None, offered * 150);
+            let admitted = (0..offered).filter_map(|_| admission.reserve(150));
+            let admitted: Vec<_> = admitted.map(|_| Ticket { number: client as u64, bytes: 150 }).collect();
+            counts[client][1] += counted * (offered - admitted.len());
+            counts[client][1] += counted * door.push(now, visitor.calls, admitted).len();
         }
+        door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes: 100 * 150, line_bytes: usize::MAX }));
+        let Cut { runs, overdue, first_arrival } = door.cut(now);
+        assert!(counted == 0 || now - first_arrival.unwrap() < ROOM_WAIT_MAX / 2);
+        runs.iter().flatten().for_each(|ticket| counts[ticket.number as usize][0] += counted);
+        overdue.iter().for_each(|ticket| counts[ticket.number as usize][2] += counted);
     }
+    counts
+}
 
-    fn tickets(numbers: std::ops::Range<u64>, bytes: usize) -> Vec<Ticket> {
-        numbers.map(|number| Ticket { number, bytes }).collect()
+#[test]
+fn floods_get_equal_shares_beside_a_light_client_and_the_rest_is_refused_at_once() {
+    let [large, small, light] = flood([1_000, 150, 2]);
+    assert_eq!(light, [200, 0, 0]);
+    for [served, _, refused_late] in [large, small] {
+        assert!((4_700..5_100).contains(&served) && refused_late == 0, "{large:?}, {small:?}");
     }
+}
 
-    fn numbers(tickets: &[Ticket]) -> Vec<u64> {
-        tickets.iter().map(|ticket| ticket.number).collect()
+#[test]
+fn a_flood_that_pauses_passes_for_a_light_client_only_once_the_window_has_had_room() {
+    let (door, start) = (Door::default(), Instant::now());
+    let stream = door.new_stream();
+    let cut_at = |waits, window_bytes| {
+        door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes, line_bytes: usize::MAX }));
+        let Cut { runs, overdue, .. } = door.cut(start + ROOM_WAIT_MAX * waits);
+        [runs.len(), overdue.len()]
+    };
+    door.push(start, stream, tickets(0..1_000, 150));
+    assert_eq!([cut_at(2, 0), cut_at(4, 0)], [[0, 1_000], [0, 0]]);
+    door.push(start + ROOM_WAIT_MAX * 4, stream, tickets(0..1, 150));
+    assert_eq!([cut_at(4, 0), cut_at(4, 1)], [[0, 0], [1, 0]]);
+    door.push(start + ROOM_WAIT_MAX * 4, stream, tickets(0..1, 150));
+    assert_eq!(cut_at(4, 0), [1, 0]);
+}
+
+#[test]
+fn clients_that_hold_all_they_can_leave_memory_for_one_that_holds_little() {
+    for hoarders in [1, 8, 100] {
+        let (door, now) = (Door::<Ticket>::default(), Instant::now());
+        let reserve = |visitor: &Visitor| door.admit(now, visitor, visitor.calls, None, 150).reserve(150);
+        let visitors: Vec<_> = (0..hoarders).map(|_| door.new_visitor()).collect();
+        let _held: Vec<_> = visitors.iter().cycle().take(100_000).filter_map(reserve).collect();
+        assert!((CLIENT_BYTES_MAX * 7 / 8..CLIENT_BYTES_MAX).contains(&door.reserved_bytes()));
+        assert!(reserve(&visitors[0]).is_none() && reserve(&door.new_visitor()).is_some());
     }
-
-    #[test]
-    fn a_single_transfer_passes_a_large_file_and_has_room_kept_for_it() {
-        let (door, start) = (Door::default(), Instant::now());
-        door.push(start, door.new_stream(), tickets(0..10, 50_000));
-        door.push(start, door.new_stream(), tickets(10..11, 150));
-        let runs = |bytes| {
-            let room = Room { bytes, window_bytes: bytes, line_bytes: usize::MAX };
-            door.queues.lock().cut(Some(room), start).runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
-        };
-        assert_eq!(runs(usize::MAX), [vec![10], vec![0, 1]]);
-        door.push(start, door.new_stream(), tickets(11..12, 150));
-        assert_eq!(runs(60_000), [vec![11]]);
-    }
-
-    #[test]
-    fn waiting_is_bounded_in_bytes_and_in_time() {
-        let (door, start) = (Door::default(), Instant::now());
-        let stream = door.new_stream();
-        assert!(door.push(start, stream, tickets(0..2, BACKLOG_BYTES_MAX / 2)).is_empty());
-        assert_eq!(numbers(&door.push(start, stream, tickets(2..3, 1))), [2]);
-        door.push(start, door.new_stream(), tickets(3..4, 150));
-        let overdue = |waited| numbers(&door.queues.lock().cut(Some(Room::default()), start + waited).overdue);
-        assert_eq!(overdue(2 * ROOM_WAIT_MAX), [3]);
-        assert_eq!(overdue(TURN_WAIT_MAX + ROOM_WAIT_MAX), [0, 1]);
-    }
-
-    #[test]
-    fn a_file_stops_at_the_window_while_single_transfers_pass() {
-        let (door, start) = (Door::default(), Instant::now());
-        door.push(start, door.new_stream(), tickets(0..10, 50_000));
-        let cut = |window_bytes| {
-            let runs = door
-                .queues
-                .lock()
-                .cut(Some(Room { bytes: 1 << 20, window_bytes, line_bytes: usize::MAX }), start)
-                .runs;
-            runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
-        };
-        assert_eq!(cut(1), [[0]]);
-        door.push(start, door.new_stream(), tickets(10..11, 150));
-        assert_eq!(cut(0), [[10]]);
-        assert_eq!(cut(50_001), [[1, 2]]);
-    }
-
-    const STEP: Duration = Duration::from_millis(10);
-
-    /// Each client offers so many submissions in every step, and the engine takes 100. Returns how many of each one's were
-    /// served in the second second, how many were refused as they came, and how many after a wait.
-    fn flood<const N: usize>(offers: [usize; N]) -> [[usize; 3]; N] {
-        let (door, start, mut counts) = (Door::default(), Instant::now(), [[0; 3]; N]);
-        let visitors = offers.map(|_| door.new_visitor());
-        for step in 0..200 {
-            let (now, counted) = (start + STEP * step, usize::from(step >= 100));
-            door.set_intake(Err(DropReason::Busy));
-            for (client, (visitor, offered)) in visitors.iter().zip(offers).enumerate() {
-                let mut admission = door.admit(now, visitor, visitor.calls, None, offered * 150);
-                let admitted = (0..offered).filter_map(|_| admission.reserve(150));
-                let admitted: Vec<_> =
-                    admitted.map(|_| Ticket { number: client as u64, bytes: 150 }).collect();
-                counts[client][1] += counted * (offered - admitted.len());
-                counts[client][1] += counted * door.push(now, visitor.calls, admitted).len();
-            }
-            door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes: 100 * 150, line_bytes: usize::MAX }));
-            let Cut { runs, overdue, first_arrival } = door.cut(now);
-            assert!(counted == 0 || now - first_arrival.unwrap() < ROOM_WAIT_MAX / 2);
-            runs.iter().flatten().for_each(|ticket| counts[ticket.number as usize][0] += counted);
-            overdue.iter().for_each(|ticket| counts[ticket.number as usize][2] += counted);
-        }
-        counts
-    }
-
-    #[test]
-    fn floods_get_equal_shares_beside_a_light_client_and_the_rest_is_refused_at_once() {
-        let [large, small, light] = flood([1_000, 150, 2]);
-        assert_eq!(light, [200, 0, 0]);
-        for [served, _, refused_late] in [large, small] {
-            assert!((4_700..5_100).contains(&served) && refused_late == 0, "{large:?}, {small:?}");
-        }
-    }
-
-    #[test]
-    fn a_flood_that_pauses_passes_for_a_light_client_only_once_the_window_has_had_room() {
-        let (door, start) = (Door::default(), Instant::now());
-        let stream = door.new_stream();
-        let cut_at = |waits, window_bytes| {
-            door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes, line_bytes: usize::MAX }));
-            let Cut { runs, overdue, .. } = door.cut(start + ROOM_WAIT_MAX * waits);
-            [runs.len(), overdue.len()]
-        };
-        door.push(start, stream, tickets(0..1_000, 150));
-        assert_eq!([cut_at(2, 0), cut_at(4, 0)], [[0, 1_000], [0, 0]]);
-        door.push(start + ROOM_WAIT_MAX * 4, stream, tickets(0..1, 150));
-        assert_eq!([cut_at(4, 0), cut_at(4, 1)], [[0, 0], [1, 0]]);
-        door.push(start + ROOM_WAIT_MAX * 4, stream, tickets(0..1, 150));
-        assert_eq!(cut_at(4, 0), [1, 0]);
-    }
-
-    #[test]
-    fn clients_that_hold_all_they_can_leave_memory_for_one_that_holds_little() {
-        for hoarders in [1, 8, 100] {
-            let (door, now) = (Door::<Ticket>::default(), Instant::now());
-            let reserve = |visitor: &Visitor| door.admit(now, visitor, visitor.calls, None, 150).reserve(150);
-            let visitors: Vec<_> = (0..hoarders).map(|_| door.new_visitor()).collect();
-            let _held: Vec<_> = visitors.iter().cycle().take(100_000).filter_map(reserve).collect();
-            assert!((CLIENT_BYTES_MAX * 7 / 8..CLIENT_BYTES_MAX).contains(&door.reserved_bytes()));
-            assert!(reserve(&visitors[0]).is_none() && reserve(&door.new_visitor()).is_some());
-        }
-    }
+}
 
 /// A client that has payments without end, and sends them on credit.
 struct Eager {

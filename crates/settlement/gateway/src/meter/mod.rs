@@ -161,6 +161,7 @@ impl Unsent {
     fn new(bytes: Bytes, call: &Arc<Call>) -> Self {
         let (waiting, buffer) = &mut *call.reply.lock();
         *waiting += bytes.len();
+        call.caller.unsent_bytes.fetch_add(bytes.len(), Relaxed);
         buffer.raise_to(CODEC_BUFFER_BYTES + *waiting);
         call.caller.enforce();
         Self { bytes, call: call.clone() }
@@ -176,5 +177,6 @@ impl AsRef<[u8]> for Unsent {
 impl Drop for Unsent {
     fn drop(&mut self) {
         self.call.reply.lock().0 -= self.bytes.len();
+        self.call.caller.unsent_bytes.fetch_sub(self.bytes.len(), Relaxed);
     }
 }

@@ -18,6 +18,9 @@ use crate::stored::{self, behind};
 const ACCOUNTS_PER_TURN: usize = 16;
 /// Or this many, if they are in a row and need no proofs, as in an audit or a member's statement. Those lie together.
 const RUN_PER_TURN: usize = 128;
+/// About what an account adds to a reply, and what its proof does in a large ledger.
+const STATE_BYTES: usize = 64;
+const PROOF_BYTES: usize = 3 << 10;
 
 pub async fn accounts(
     context: &Arc<Context>,
@@ -55,6 +58,8 @@ async fn read(
         let (height, found) = recent(context, &wanted, height)?;
         Ok((height, found.map(|found| reply(&wanted, height, found)).transpose()?))
     };
+    let each_bytes = if proofs { PROOF_BYTES } else { STATE_BYTES };
+    let making = turn.begin_reply(request.accounts.len() * each_bytes).await?;
     let (height, recent) = turn.read(Source::Ledger, encoded).await?;
     let _read = turn
         .caller
@@ -66,6 +71,7 @@ async fn read(
         // The latest state has no proofs until the block of the upgrade to version 3 is final.
         None if proofs && is_latest && height > Height(0) => Err(behind(height)),
         None => {
+            drop(making);
             let _turns = (turn.begin_long_work("old balances").await?, context.turn_for_old_state().await?);
             let accounts = context.read(Source::Disk, move |context| old(context, &request, height)).await?;
             Ok(AccountsReply { height: height.0, accounts, ..AccountsReply::default() })

@@ -10,8 +10,8 @@ use crate::room::Caller;
 /// The most that one name adds to a request as it is held, and to the list of a reply.
 const QUERY_BYTES: usize = 128 + NAME_BYTES_MAX;
 
-/// The same for one id, without its proof.
-const FINDING_BYTES: usize = 192;
+/// What one id takes while its call waits. Its finding is counted when the reply is made.
+const ID_BYTES: usize = 64;
 
 pub trait List {
     /// What the list takes while its call is served, or else the limit that it passes.
@@ -38,7 +38,7 @@ impl List for AccountsRequest {
 impl List for OutcomesRequest {
     fn bytes(&self) -> Result<usize, String> {
         match self.accounts.len() {
-            count @ ..=READ_OUTCOMES_MAX => Ok(count * FINDING_BYTES),
+            count @ ..=READ_OUTCOMES_MAX => Ok(count * ID_BYTES),
             count => Err(format!("this read takes up to {READ_OUTCOMES_MAX} ids, not {count}")),
         }
     }

@@ -22,6 +22,10 @@ use crate::stored::{self, at_odds, behind};
 const IDS_PER_TURN: usize = 16;
 /// One submission can have 2,000 lines, so a reply takes no further finding once it has this size.
 const REPLY_BYTES_AMPLE: usize = 1 << 20;
+/// About what an id adds to a reply, without its proof and with it, and the memory in which its finding is made.
+const FINDING_BYTES: usize = 16;
+const PROOF_BYTES: usize = 600;
+const FINDING_HELD_BYTES: usize = 128;
 /// One request has the blocks searched for no more ids than this. Its client asks about the rest one by one.
 const SEARCHES_MAX: usize = 2;
 
@@ -60,6 +64,9 @@ pub async fn outcomes(
         Some(fresh) => traces = trace_fully(&turn, queries.clone(), fresh).await?,
         None => context.require_standing(caller, checker).await?,
     }
+    let each_bytes = if request.with_proofs { PROOF_BYTES } else { FINDING_BYTES };
+    let _making = turn.begin_reply(queries.len() * each_bytes).await?;
+    let _findings = caller.calls_of(CallSort::Outcomes).charge(queries.len() * FINDING_HELD_BYTES);
     let unfound = |trace: &Trace| Finding {
         pending: *trace == Trace::Pending && fresh.is_some(),
         ..Finding::default()

@@ -2,14 +2,18 @@
 //!
 //! 1. Each kind of read has its own quota, so a flood of one kind leaves the others alone.
 //! 2. Within a kind, a connection's reads queue behind each other, and only the first books a turn. So the connections
-//!    take turns, and only one that asks for more than its share is answered `busy`.
+//!    take turns.
 //! 3. They take turns at the threads in the same way.
+//! 4. A fixed number of a connection's reads of each kind wait out a backlog. Only those beyond it are soon answered `busy`.
+//! 5. A long reply is made only once the connection's earlier ones have nearly left, so none is made in vain for want of room.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use switchyard_api::{Cause, Refusal};
+use switchyard_api::{Cause, READS_IN_FLIGHT_MAX, Refusal};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::turns::Source;
 use crate::context::Context;
@@ -71,7 +75,9 @@ impl Quota {
 pub struct Lanes([Lane; QUOTAS]);
 
 struct Lane {
+    in_flight: Semaphore,
     booking: Semaphore,
+    long_reply: Semaphore,
     /// For a read that keeps the disk busy for long.
     long_work: Semaphore,
     /// By source.
@@ -81,7 +87,9 @@ struct Lane {
 impl Default for Lane {
     fn default() -> Self {
         Self {
+            in_flight: Semaphore::new(READS_IN_FLIGHT_MAX),
             booking: Semaphore::new(1),
+            long_reply: Semaphore::new(1),
             long_work: Semaphore::new(1),
             jobs: std::array::from_fn(|_| Semaphore::new(CONNECTION_JOBS_MAX)),
         }
@@ -93,7 +101,9 @@ pub struct Turn<'a> {
     pub context: &'a Arc<Context>,
     pub caller: &'a Caller,
     lane: &'a Lane,
-    _open: SemaphorePermit<'a>,
+    /// How long it waits in any one queue.
+    patience: Duration,
+    _open: (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>),
 }
 
 impl Context {
@@ -105,13 +115,19 @@ impl Context {
         weight: usize,
     ) -> Result<Turn<'a>, Refusal> {
         let lane = &caller.lanes.0[quota as usize];
-        let _first = self.queue_for(&lane.booking).await?;
-        let _open = self.turns.quotas[quota as usize].turn(self, weight).await?;
-        Ok(Turn { context: self, caller, lane, _open })
+        let in_flight = lane.in_flight.try_acquire().ok();
+        let patience = if in_flight.is_some() { READ_PATIENCE } else { READ_WAIT_MAX };
+        let _first = self.queue_for(&lane.booking, patience).await?;
+        let open = self.turns.quotas[quota as usize].turn(self, weight, patience).await?;
+        Ok(Turn { context: self, caller, lane, patience, _open: (open, in_flight) })
     }
 
-    pub(super) async fn queue_for<'a>(&self, queue: &'a Semaphore) -> Result<SemaphorePermit<'a>, Refusal> {
-        let place = timeout(READ_WAIT_MAX, queue.acquire()).await.ok().and_then(Result::ok);
+    pub(super) async fn queue_for<'a>(
+        &self,
+        queue: &'a Semaphore,
+        patience: Duration,
+    ) -> Result<SemaphorePermit<'a>, Refusal> {
+        let place = timeout(patience, queue.acquire()).await.ok().and_then(Result::ok);
         place.ok_or_else(|| self.refusal(Cause::Busy, "too many reads are waiting on this connection"))
     }
 }
@@ -123,7 +139,22 @@ impl Turn<'_> {
             self.context
                 .refusal(Cause::Busy, format!("too many reads of {subject} are waiting on this connection"))
         };
-        self.context.queue_for(&self.lane.long_work).await.map_err(busy)
+        self.context.queue_for(&self.lane.long_work, READ_WAIT_MAX).await.map_err(busy)
+    }
+
+    /// Rule 5, for a reply of about so many `bytes`. Keep the result until the reply is made.
+    pub async fn begin_reply(&self, bytes: usize) -> Result<Option<SemaphorePermit<'_>>, Refusal> {
+        if bytes <= SHORT_REPLY_BYTES_MAX {
+            return Ok(None);
+        }
+        let making = self.context.queue_for(&self.lane.long_reply, self.patience).await?;
+        let left = async {
+            while self.caller.unsent_bytes.load(Relaxed) > UNSENT_REPLIES_BYTES_MAX {
+                sleep(LAG_POLL_INTERVAL).await;
+            }
+        };
+        let busy = |_| self.context.refusal(Cause::Busy, "too many replies are unread on this connection");
+        timeout(self.patience, left).await.map(|()| Some(making)).map_err(busy)
     }
 
     /// As [`Context::read`], under rule 3.
@@ -132,6 +163,6 @@ impl Turn<'_> {
         source: Source,
         read: impl Fn(&Context) -> Result<T, Refusal> + Send + Sync + 'static,
     ) -> Result<T, Refusal> {
-        self.context.read_behind(Some(&self.lane.jobs[source as usize]), source, read).await
+        self.context.read_behind(Some((&self.lane.jobs[source as usize], self.patience)), source, read).await
     }
 }

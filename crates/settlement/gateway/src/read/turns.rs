@@ -80,11 +80,16 @@ impl Pace {
     }
 
     /// Waits for `weight` turns. The read is open until the result is dropped.
-    pub async fn turn(&self, context: &Context, weight: usize) -> Result<SemaphorePermit<'_>, Refusal> {
+    pub async fn turn(
+        &self,
+        context: &Context,
+        weight: usize,
+        patience: Duration,
+    ) -> Result<SemaphorePermit<'_>, Refusal> {
         let busy = || context.refusal(Cause::Busy, "too many reads are waiting");
         let open = self.open.try_acquire().map_err(|_| busy())?;
         let now = Instant::now();
-        let turn = self.book(now, weight as u32).ok_or_else(busy)?;
+        let turn = self.book(now, weight as u32, patience).ok_or_else(busy)?;
         if turn > now + BURST {
             sleep_until(turn - BURST).await;
         }
@@ -97,9 +102,9 @@ impl Pace {
         *next = Instant::now().max(*next) + self.interval * weight as u32;
     }
 
-    fn book(&self, now: Instant, weight: u32) -> Option<Instant> {
+    fn book(&self, now: Instant, weight: u32, patience: Duration) -> Option<Instant> {
         let mut next = self.next.lock();
-        let turn = Some(now.max(*next)).filter(|&turn| turn <= now + READ_WAIT_MAX)?;
+        let turn = Some(now.max(*next)).filter(|&turn| turn <= now + patience)?;
         *next = turn + self.interval * weight;
         Some(turn)
     }
@@ -166,17 +171,17 @@ impl Context {
         self.read_behind(None, source, read).await
     }
 
-    /// The same, with a place in `queue` for each try.
+    /// The same, with a place in `queue` for each try, for which it waits so long.
     pub(super) async fn read_behind<T: Send + 'static>(
         self: &Arc<Self>,
-        queue: Option<&Semaphore>,
+        queue: Option<(&Semaphore, Duration)>,
         source: Source,
         read: impl Fn(&Self) -> Result<T, Refusal> + Send + Sync + 'static,
     ) -> Result<T, Refusal> {
         let (read, deadline) = (Arc::new(read), Instant::now() + LAG_WAIT_MAX);
         loop {
             let place = match queue {
-                Some(queue) => Some(self.queue_for(queue).await?),
+                Some((queue, patience)) => Some(self.queue_for(queue, patience).await?),
                 None => None,
             };
             let thread = self.turns.threads[source as usize].clone().acquire_owned().await;

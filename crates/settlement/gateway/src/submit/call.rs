@@ -145,7 +145,8 @@ impl<'a> Entrance<'a> {
     fn admit(&mut self, submissions: Vec<Bytes>, credit: Option<&mut Credit>) {
         let (door, now) = (&self.context.door, std::time::Instant::now());
         let bytes = submissions.iter().map(Bytes::len).sum();
-        let mut admission = Some(door.admit(now, self.visitor, self.stream, credit, bytes)).filter(|_| door.room().is_some());
+        let mut admission =
+            Some(door.admit(now, self.visitor, self.stream, credit, bytes)).filter(|_| door.room().is_some());
         let mut tickets = Vec::with_capacity(submissions.len());
         for submission in submissions {
             let number = self.next_number;

@@ -51,6 +51,35 @@ async fn a_flood_of_a_scarce_kind_of_call_gets_only_its_own_connection_refused()
     }
 }
 
+/// Makes as many such reads at once as a client may, on one connection.
+async fn all_are_served(request: AccountsRequest) {
+    let (mut validator, mut reads) = (Validator::new(), JoinSet::new());
+    let payment = validator.chain.pay(1, 2, 5);
+    validator.submit(&payment).await.unwrap();
+    let api = validator.api();
+    for _ in 0..READS_IN_FLIGHT_MAX {
+        let (mut api, request) = (api.clone(), request.clone());
+        reads
+            .spawn(async move { api.get_accounts(request).await.map(|its| its.into_inner().accounts.len()) });
+    }
+    for read in validator.run(reads.join_all()).await {
+        assert_eq!(read.unwrap(), request.accounts.len());
+    }
+}
+
+/// They take 0.8 s of the quota, and nearly all the memory that a connection may hold.
+#[tokio::test]
+async fn the_reads_that_a_connection_may_have_in_flight_wait_for_their_turns() {
+    all_are_served(AccountsRequest { accounts: vec![1; 4_000], without_proofs: true, ..Default::default() })
+        .await;
+}
+
+/// As at a stand-in, which must prove every answer.
+#[tokio::test]
+async fn long_replies_wait_for_the_earlier_ones_to_leave() {
+    all_are_served(AccountsRequest { accounts: vec![1; READ_PROOFS_MAX], ..Default::default() }).await;
+}
+
 #[tokio::test]
 async fn a_read_of_a_block_does_not_wait_out_another_connections_reads_of_names() {
     const CALLS: usize = 60;

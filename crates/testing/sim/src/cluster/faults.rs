@@ -67,7 +67,10 @@ impl Cluster {
 
     /// A planned stop of these machines at once. It runs until the last process has ended.
     pub fn drain(&mut self, machines: &[MachineId]) {
-        machines.iter().for_each(|&machine| self.give(machine, switchyard_engine::Input::Drain));
+        for &machine in machines {
+            self.give(machine, switchyard_engine::Input::Drain);
+            self.machines[machine].process.iter_mut().for_each(|its| its.gateway.is_draining = true);
+        }
         while machines.iter().any(|&machine| self.machines[machine].is_running()) {
             self.run_for(Duration::from_millis(10));
             for &machine in machines {

@@ -8,7 +8,9 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use switchyard_dispatch::{Answer, Signs, Verdict};
-use switchyard_door::{Charge, Credit, Cut, Door, PULSE_INTERVAL, Queued, ROOM_POLL_INTERVAL, StreamId, Visitor};
+use switchyard_door::{
+    Charge, Credit, Cut, Door, PULSE_INTERVAL, Queued, ROOM_POLL_INTERVAL, StreamId, Visitor,
+};
 use switchyard_engine::{DropReason, Input, Room};
 use switchyard_types::*;
 
@@ -18,7 +20,8 @@ use crate::Detail;
 use crate::hardware::Thread;
 use crate::trace::Brief;
 
-pub(super) const UNLIMITED: Room = Room { bytes: usize::MAX, window_bytes: usize::MAX, line_bytes: usize::MAX };
+pub(super) const UNLIMITED: Room =
+    Room { bytes: usize::MAX, window_bytes: usize::MAX, line_bytes: usize::MAX };
 
 pub(super) struct Gateway {
     pub door: Door<Ticket>,
@@ -51,7 +54,14 @@ impl Connection {
     fn new(door: &Door<Ticket>, has_credit: bool) -> Self {
         let visitor = door.new_visitor();
         let stream = if has_credit { door.new_stream_with_credit() } else { visitor.calls };
-        Self { visitor, stream, credit: has_credit.then(Credit::default), owed: 0, unsent: Vec::new(), sent_at: None }
+        Self {
+            visitor,
+            stream,
+            credit: has_credit.then(Credit::default),
+            owed: 0,
+            unsent: Vec::new(),
+            sent_at: None,
+        }
     }
 }
 

@@ -93,7 +93,8 @@ impl Program {
                 self.dispatcher.on_message(clock, validator(machine), signs, answers);
             }
         }
-        for (machine, _) in self.streams.extract_if(.., |&machine, its| !cluster.is_alive(machine, its.life)) {
+        for (machine, _) in self.streams.extract_if(.., |&machine, its| !cluster.is_alive(machine, its.life))
+        {
             self.dispatcher.on_closed(clock, validator(machine), false);
         }
         for (_, silent, living) in self.calls.extract_if(.., |(answered, ..)| *answered <= now) {

@@ -1,5 +1,7 @@
-//! No trouble outlasts its cause. Each test applies a trigger to a loaded network and removes it. Waits must then be
-//! normal within 3 s, and the whole episode may take at most 1.3 times the calm bytes for each committed line.
+//! No trouble outlasts its cause. Each test applies a trigger to a loaded network of real clients, and removes it. Waits must
+//! then be normal within 3 s, and the whole episode may take at most 1.3 times the calm bytes for each committed line.
+//!
+//! Each trigger runs under `panel`, and with `--ignored` under the other protocols. `SEED` chooses other timings.
 
 use std::time::Duration;
 
@@ -7,18 +9,18 @@ use switchyard_types::link::Lane;
 
 use crate::fixture::*;
 
-const RECOVERY: Duration = seconds(3);
 const VALIDATORS: usize = 16;
-/// They send four fifths of the load.
+/// They send four fifths of the load. The members before them send only floods, and those after them the rest.
 const BUSY: [MachineId; 2] = [3, 4];
-/// Transfers a second, in payments of several. That is 1.6 MB, so the windows' spare room does not carry it.
+const FLOODERS: [MachineId; 3] = [0, 1, 2];
+/// In transfers a second. It is over a quarter of what the ledgers execute, and too much for the windows' spare room.
 const LOAD: u64 = 10_000;
 
-struct Night {
+struct Episode {
     cluster: Cluster,
-    busy: CrowdId,
-    light: CrowdId,
-    /// What the trigger has cost so far.
+    /// The busy members and the light ones.
+    crowds: [CrowdId; 2],
+    /// All since the trigger began.
     spans: Vec<Figures>,
 }
 
@@ -32,130 +34,146 @@ fn crowd(machines: &[MachineId]) -> Crowd {
     Crowd { transfers_per_payment: 20, is_tagged: true, runs_client: true, ..Crowd::at(machines) }
 }
 
-impl Night {
+impl Episode {
     fn start(protocol: &'static str, round_trips: Vec<Vec<u64>>) -> Self {
-        let setup = Setup::on(hardware(), protocol, VALIDATORS);
-        let mut cluster = Cluster::start(Setup { seed: seed(), map: Some(Map::new(round_trips)), ..setup }, None);
+        let (map, setup) = (Some(Map::new(round_trips)), Setup::on(hardware(), protocol, VALIDATORS));
+        let mut cluster = Cluster::start(Setup { seed: seed(), map, ..setup }, None);
         cluster.expect_voting(&cluster.everyone(), 2 * SOON);
-        let light = cluster.add_crowd(crowd(&Vec::from_iter(5..VALIDATORS)), LOAD / 5);
+        let light = cluster.add_crowd(crowd(&Vec::from_iter(BUSY[1] + 1..VALIDATORS)), LOAD / 5);
         cluster.run_for(seconds(3));
         let busy = cluster.add_crowd(crowd(&BUSY), LOAD * 4 / 5);
         cluster.run_for(seconds(3));
-        Self { cluster, busy, light, spans: Vec::new() }
+        Self { cluster, crowds: [busy, light], spans: Vec::new() }
     }
 
-    fn endure(&mut self, span: Duration) {
-        self.spans.push(self.cluster.measure(span));
+    /// Returns each crowd's p99 over this `span`.
+    fn run(&mut self, span: Duration) -> [Duration; 2] {
+        let figures = self.cluster.measure(span);
+        let waits = self.crowds.map(|crowd| figures.of(crowd).wait(99).unwrap_or(Duration::MAX));
+        let (committed, views) = (figures.committed_per_second(), figures.view_changes);
+        let copies: u64 = self.crowds.iter().map(|crowd| figures.of(*crowd).copies).sum();
+        println!(
+            "{span:?}: {committed} a second, p99 {waits:.2?}, {copies} copies, {views} views. {}",
+            figures.causes()
+        );
+        self.spans.push(figures);
+        waits
     }
 
-    fn waits(&self, figures: &Figures) -> [Duration; 2] {
-        [self.busy, self.light].map(|crowd| figures.of(crowd).wait(99).unwrap_or(Duration::MAX))
+    /// For each line that has been committed since this was last asked.
+    fn take_bytes(&mut self) -> f64 {
+        let lines = |its: &Figures| its.committed_per_second() as f64 * its.span.as_secs_f64();
+        let bytes = |its: &Figures| Lane::ALL.map(|lane| its.usage.bytes_by_lane[lane as usize] as f64);
+        let spans = std::mem::take(&mut self.spans);
+        spans.iter().flat_map(bytes).sum::<f64>() / spans.iter().map(lines).sum::<f64>()
     }
 
-    fn show(&self, figures: &Figures) -> String {
-        let [busy, light] = self.waits(figures).map(|wait| wait.as_millis().min(99_999));
-        format!("{}k/{busy}/{light}", figures.committed_per_second() / 1000)
+    fn set_hardware(&mut self, hardware: Hardware) {
+        (0..VALIDATORS).for_each(|machine| self.cluster.set_hardware(machine, hardware));
     }
 }
 
-fn recovers(name: &str, round_trips: fn() -> Vec<Vec<u64>>, trigger: fn(&mut Night)) {
-    let mut faults = Vec::new();
-    for protocol in switchyard_modules::all() {
-        if std::env::var("PROTOCOL").is_ok_and(|its| its != protocol.name) { continue; }
-        let night = &mut Night::start(protocol.name, round_trips());
-        let calm = night.cluster.measure(seconds(2));
-        trigger(night);
-        (0..3).for_each(|_| night.endure(RECOVERY / 3));
-        night.endure(seconds(1));
-        let (before, after) = (night.waits(&calm), night.waits(night.spans.last().unwrap()));
-        let bytes: u64 = night.spans.iter().map(|its| its.usage.bytes_by_lane.iter().sum::<u64>()).sum();
-        let lines: f64 = night.spans.iter().map(|its| its.committed_per_second() as f64 * its.span.as_secs_f64()).sum();
-        let ratio = bytes as f64 / VALIDATORS as f64 / lines / calm.bytes_per_transfer(&Lane::ALL) as f64;
-        let views: u64 = night.spans.iter().map(|its| its.view_changes).sum();
-        let copies: u64 = night.spans.iter().map(|its| its.of(night.busy).copies + its.of(night.light).copies).sum();
-        let is_ok = (0..2).all(|crowd| after[crowd] < before[crowd] * 3 / 2) && ratio <= 1.3;
-        let spans = Vec::from_iter(night.spans.iter().map(|its| night.show(its))).join(" ");
-        println!("ROW {name:9} {:8} {} x{ratio:.2} v{views} c{copies} calm {} | {spans}", protocol.name, if is_ok { "ok  " } else { "FAIL" }, night.show(&calm));
-        faults.extend((!is_ok).then_some(protocol.name));
-    }
-    assert!(faults.is_empty(), "{faults:?}");
+fn recovers(protocol: &'static str, round_trips: Vec<Vec<u64>>, trigger: fn(&mut Episode)) {
+    let mut episode = Episode::start(protocol, round_trips);
+    let (calm, calm_bytes) = (episode.run(seconds(2)), episode.take_bytes());
+    trigger(&mut episode);
+    println!("The trigger has gone.");
+    let [.., after] = [(); 4].map(|()| episode.run(seconds(1)));
+    let times = episode.take_bytes() / calm_bytes;
+    println!("A line took {times:.2} times the calm bytes.");
+    assert!(calm.iter().all(|wait| *wait < seconds(3)), "the network is overloaded to begin with");
+    assert!((0..2).all(|crowd| after[crowd] < calm[crowd] * 3 / 2), "waits are {after:?}, and were {calm:?}");
+    assert!(times <= 1.3, "a line took {times:.2} times the calm bytes");
 }
 
 fn far() -> Vec<Vec<u64>> {
     Vec::from_iter((0..5).map(|from| Vec::from_iter((0..5).map(|to| if from == to { 2 } else { 300 }))))
 }
 
-fn pause_all(night: &mut Night) {
-    (0..VALIDATORS).for_each(|machine| night.cluster.pause(machine));
-    night.endure(seconds(3));
-    (0..VALIDATORS).for_each(|machine| night.cluster.resume(machine));
+fn pause(episode: &mut Episode) {
+    (0..VALIDATORS).for_each(|machine| episode.cluster.pause(machine));
+    episode.run(seconds(3));
+    (0..VALIDATORS).for_each(|machine| episode.cluster.resume(machine));
 }
 
-fn change_hardware(night: &mut Night, worse: Hardware) {
-    (0..VALIDATORS).for_each(|machine| night.cluster.set_hardware(machine, worse));
-    (0..2).for_each(|_| night.endure(seconds(2)));
-    (0..VALIDATORS).for_each(|machine| night.cluster.set_hardware(machine, hardware()));
+/// Three members offer about eight times the capacity, and then give up what they have not sent.
+fn overload(episode: &mut Episode) {
+    let flood = episode.cluster.add_crowd(crowd(&FLOODERS), 30 * LOAD);
+    episode.run(seconds(4));
+    episode.cluster.withdraw(flood);
 }
 
-#[test]
-fn after_all_validators_have_paused() {
-    recovers("pause", wan5, pause_all);
+fn starve_clients(episode: &mut Episode) {
+    for _ in 0..3 {
+        episode.cluster.freeze_crowd(episode.crowds[0], millis(900));
+        episode.run(seconds(1));
+    }
 }
 
-#[test]
-fn after_all_have_paused_with_long_round_trips() {
-    recovers("farpause", far, pause_all);
+fn starve_validators(episode: &mut Episode) {
+    episode.set_hardware(Hardware { cores: 0.1, ..hardware() });
+    episode.run(seconds(4));
+    episode.set_hardware(hardware());
 }
 
-#[test]
-fn after_a_flood_of_ten_times_the_capacity() {
-    recovers("flood", wan5, |night| {
-        let flood = night.cluster.add_crowd(crowd(&[0, 1, 2]), 30 * LOAD);
-        (0..3).for_each(|_| night.endure(seconds(2)));
-        night.cluster.withdraw(flood);
-    });
+fn narrow_lines(episode: &mut Episode) {
+    episode.set_hardware(Hardware { uplink_mbit: 8.0, ..hardware() });
+    (0..4).for_each(|_| _ = episode.run(seconds(1)));
+    episode.set_hardware(hardware());
 }
 
-#[test]
-fn after_the_processors_were_too_slow() {
-    recovers("cpu", wan5, |night| change_hardware(night, Hardware { cores: 0.1, ..hardware() }));
+macro_rules! triggers {
+    ($($name:ident: $map:ident, $trigger:ident;)*) => {$(
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn under_panel() {
+                recovers("panel", $map(), $trigger);
+            }
+
+            triggers!(@slow $map, $trigger, under_pbft "pbft", under_hotstuff "hotstuff", under_raft "raft");
+        }
+    )*};
+    (@slow $map:ident, $trigger:ident, $($name:ident $protocol:literal),*) => {$(
+        #[test]
+        #[ignore = "slow"]
+        fn $name() {
+            recovers($protocol, $map(), $trigger);
+        }
+    )*};
 }
 
-#[test]
-fn after_the_lines_were_too_narrow() {
-    recovers("narrow", wan5, |night| change_hardware(night, Hardware { uplink_mbit: 8.0, ..hardware() }));
+triggers! {
+    after_a_pause: wan5, pause;
+    after_a_pause_with_long_round_trips: far, pause;
+    after_an_overload: wan5, overload;
+    after_clients_were_starved: wan5, starve_clients;
+    after_validators_were_starved: wan5, starve_validators;
+    after_lines_were_narrow: wan5, narrow_lines;
 }
 
 /// No queue explains the delay, so taking less would only commit less.
 #[test]
-fn after_votes_were_slow() {
-    recovers("slowvotes", wan5, |night| {
-        let everyone = night.cluster.everyone();
-        let rule = Rule::one_way(&everyone, &everyone, Effect::Delay(millis(350))).only(&[Topic::Seal]);
-        let rule = night.cluster.impose(rule);
-        (0..3).for_each(|_| night.endure(seconds(2)));
-        night.cluster.lift(rule);
-    });
+fn seals_that_are_late_without_a_queue_do_not_narrow_the_windows() {
+    let mut episode = Episode::start("panel", wan5());
+    let everyone = episode.cluster.everyone();
+    episode
+        .cluster
+        .impose(Rule::one_way(&everyone, &everyone, Effect::Delay(millis(350))).only(&[Topic::Seal]));
+    episode.run(seconds(4));
+    assert!(episode.run(seconds(2))[0] < millis(1_400), "the busy members are throttled");
 }
 
-/// Three validators ignore their windows, and have as much ordered as the pools take.
+/// Only the leader's window protects them, by keeping the queue where origins take turns.
 #[test]
-fn after_validators_have_flooded() {
-    recovers("greedy", wan5, |night| {
-        let flood = night.cluster.add_crowd(crowd(&[0, 1, 2]), 30 * LOAD);
-        (0..3).for_each(|machine| night.cluster.machines[machine].is_greedy = true);
-        (0..3).for_each(|_| night.endure(seconds(2)));
-        (0..3).for_each(|machine| night.cluster.machines[machine].is_greedy = false);
-        night.cluster.withdraw(flood);
-    });
-}
-
-#[test]
-fn after_a_busy_client_was_starved() {
-    recovers("starved", wan5, |night| {
-        for _ in 0..3 {
-            night.cluster.freeze_crowd(night.busy, millis(900));
-            night.endure(seconds(1));
-        }
-    });
+fn honest_members_are_served_while_three_validators_ignore_their_windows() {
+    let mut episode = Episode::start("panel", wan5());
+    episode.cluster.add_crowd(crowd(&FLOODERS), 30 * LOAD);
+    FLOODERS.into_iter().for_each(|machine| episode.cluster.machines[machine].is_greedy = true);
+    episode.run(seconds(4));
+    assert!(
+        episode.run(seconds(2)).iter().all(|wait| *wait < millis(1_400)),
+        "honest members are crowded out"
+    );
 }

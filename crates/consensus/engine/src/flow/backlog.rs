@@ -1,0 +1,48 @@
+//! Whether work queues on this machine or on its line. Liars can make batches late, but cause such a queue only by real load.
+
+use super::*;
+use crate::tuning::BURST_MEMORY;
+
+/// Work that has waited for so many ticks is in a queue. Ticks leave out the time in which the process did not run.
+const TICKS_MAX: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// The ledger and the verifiers are each timed by one item at a time, which has waited for so many ticks.
+    unexecuted: Option<(ProposalId, u32)>,
+    unchecked: Option<(BatchId, u32)>,
+    last_seen: Option<Time>,
+}
+
+impl Backlog {
+    pub fn is_recent(&self, now: Time) -> bool {
+        self.last_seen.is_some_and(|seen| now - seen < BURST_MEMORY)
+    }
+}
+
+/// Counts a tick for the `timed` item, or takes the `newest` in its place. True if it has waited too long.
+fn time<T: Copy>(timed: &mut Option<(T, u32)>, is_waiting: impl Fn(T) -> bool, newest: Option<T>) -> bool {
+    let older = timed.filter(|(item, _)| is_waiting(*item)).map(|(item, ticks)| (item, ticks + 1));
+    *timed = older.or(newest.map(|item| (item, 0)));
+    timed.is_some_and(|(_, ticks)| ticks >= TICKS_MAX)
+}
+
+impl Core {
+    /// Call it every [`TICK`](crate::tuning::TICK).
+    pub(super) fn watch_backlog(&mut self) {
+        let (tree, pool) = (&self.chain.tree, &self.mempool.pool);
+        let is_unexecuted = |id| tree.get(id).is_some_and(|node| node.executed.is_none());
+        let ready = tree.ready().filter(|node| node.executed.is_none()).map(|node| &node.proposal);
+        let newest = ready.max_by_key(|proposal| (proposal.sequence, proposal.id())).map(Proposal::id);
+        let is_ledger_late = time(&mut self.backlog.unexecuted, is_unexecuted, newest);
+
+        let is_unchecked = |id| pool.get(id).is_some_and(|held| !held.checked);
+        let newest = self.peers.committee().validators().filter_map(|origin| pool.queue(origin).next_back());
+        let last = newest.filter(|queued| is_unchecked(queued.id)).max_by_key(|queued| queued.turn);
+        let is_check_late = time(&mut self.backlog.unchecked, is_unchecked, last.map(|queued| queued.id));
+
+        if is_ledger_late || is_check_late || self.peers.line.is_queueing() {
+            self.backlog.last_seen = Some(self.now);
+        }
+    }
+}
