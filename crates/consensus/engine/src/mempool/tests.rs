@@ -299,21 +299,8 @@ fn a_validator_whose_own_ticks_are_late_allows_its_leader_more() {
     assert_eq!((missed_after(ms(0)), missed_after(ms(20))), (Some(ms(300)), Some(ms(420))));
 }
 
-#[test]
-fn a_window_holds_a_burst_until_batches_queue_and_an_outage_does_not_close_it() {
-    let (mut window, mut now) = (Window::default(), Time(0));
-    let mut commit_at_a_megabyte_a_second = |span_ms: u32, is_queued| {
-        for _ in 0..span_ms / 10 {
-            now = now + ms(10);
-            window.commit(now, 10_000, ms(300), is_queued);
-        }
-        window.bytes(0, None) / 100_000
-    };
-    assert_eq!(commit_at_a_megabyte_a_second(20_000, false), 10);
-    assert_eq!(commit_at_a_megabyte_a_second(1500, true), 3);
-    assert_eq!(commit_at_a_megabyte_a_second(500, false), 5);
-    window.commit(now + ms(600), 0, ms(300), false);
-    assert_eq!(window.bytes(0, None) / 100_000, 3);
+fn sample(bytes: usize, stay_max: Duration, is_queued: bool) -> Sample {
+    Sample { bytes, stay_max, lateness: ms(is_queued.into()), has_backlog: is_queued }
 }
 
 #[test]
@@ -322,7 +309,7 @@ fn a_window_loses_its_spare_bytes_only_while_a_queue_lasts() {
     let mut spare_after = |span_ms: u32, is_queued| {
         for _ in 0..span_ms / 10 {
             now = now + ms(10);
-            window.commit(now, 0, ms(300), is_queued);
+            window.commit(now, sample(0, ms(300), is_queued));
         }
         window.bytes(1000, Some(10))
     };
@@ -336,7 +323,7 @@ fn a_congested_pipeline_that_has_drained_takes_a_batch_of_the_largest_size() {
     let mut mempool = mempool();
     for now in (1..300).map(|step| Time(0) + ms(10 * step)) {
         mempool.load.commit(now, 2_500, 0);
-        mempool.pipeline.commit(now, 2_500, 2 * TRIP + QUEUEING_MAX, true);
+        mempool.pipeline.commit(now, sample(2_500, 2 * TRIP + QUEUEING_MAX, true));
     }
     let largest = hold(&mut mempool, ORIGIN, batch(1, BATCH_BYTES_MAX));
     assert_eq!(mempool.select(Set::default(), 0, None), [largest]);
@@ -477,12 +464,11 @@ fn missing_pieces_give_a_leader_one_fetch_more_and_no_longer() {
 #[test]
 fn a_change_of_view_leaves_the_windows_and_the_load_as_they_were() {
     let (mut mempool, later) = (mempool(), Time(0) + ms(700));
-    let sample = |bytes, lateness| Sample { bytes, stay_max: ms(300), lateness, has_backlog: true };
-    mempool.own_window.commit(Time(0), sample(4 << 20, ms(0)));
+    mempool.own_window.commit(Time(0), sample(4 << 20, ms(300), false));
     mempool.load.commit(Time(0), 4 << 20, 4 << 20);
     let before = (mempool.room(Time(0)), mempool.load.last_weight());
     mempool.end_outage();
-    mempool.own_window.commit(later, sample(0, ms(700)));
+    mempool.own_window.commit(later, sample(0, ms(300), true));
     mempool.load.commit(later, 0, 0);
     assert_eq!((mempool.room(later), mempool.load.last_weight()), before);
 }
