@@ -32,7 +32,7 @@ pub const CREDIT_HEADER: &str = "switchyard-credit";
 pub const FIRST_CREDIT_BYTES: u64 = 64 << 10;
 /// How many bytes a client leaves unanswered on a stream whose validator grants no credit.
 pub const UNCREDITED_WINDOW_BYTES: u64 = 4 << 20;
-/// So many reads of one connection wait for their turn. Further ones may be refused as busy.
+/// So many reads of one connection, of up to 1,024 items each, wait for their turn. Further ones may be refused as busy.
 pub const READS_IN_FLIGHT_MAX: usize = 64;
 /// The header of a read whose client checks for itself that the chain stands, so that the validator need not.
 pub const CHECKS_FRESHNESS_HEADER: &str = "switchyard-checks-freshness";
