@@ -214,8 +214,6 @@ impl Core {
             self.entrust_newest_batch(leader);
         }
         let relay_patience = 3 * (self.peers.round_trip() + self.pace.proposal);
-        let proposed = self.own_batches.by_age.values().rfind(|own| self.mempool.pool.is_pinned(own.batch.id()));
-        let proposed_through = proposed.map_or(Time(0), |own| own.submitted).max(self.own_batches.served_through);
         for own in self.own_batches.by_age.values_mut() {
             if let Reach::Entrusted { relay, leader } = own.reach
                 && reach == Reach::Leader(leader)
@@ -226,8 +224,8 @@ impl Core {
                 self.gathering.avoided.insert(relay);
             }
             if own.reach == Reach::Dealt && (!is_doubted || self.mempool.pool.is_pinned(own.batch.id())) {
-                // A leader that has proposed much later ones lacks it, perhaps since it had no room for a failed view's batches.
-                let is_passed = proposed_through - own.submitted > REPORT_AFTER
+                // A leader that has served much later ones lacks it, perhaps since it had no room for a failed view's batches.
+                let is_passed = self.own_batches.served_through - own.submitted > REPORT_AFTER
                     && !self.mempool.pool.is_pinned(own.batch.id());
                 // From then on it is resent like any other, before the pools drop it.
                 if is_passed || self.now - own.submitted > RESEND_MAX {
