@@ -27,11 +27,13 @@ mod operator;
 mod order;
 mod outcome;
 mod overseer;
+mod promote;
 mod receipt;
 mod recover;
 mod redeem;
 mod statement;
 mod status;
+mod stop;
 mod submit;
 mod switch;
 mod testnet;
@@ -51,6 +53,7 @@ pub enum Command {
     Demo(demo::Args),
     Testnet(testnet::Args),
     Node(node::Args),
+    Stop(stop::Args),
     Observer(observer::Args),
     Status(status::Args),
     Bench(Box<bench::Args>),
@@ -98,6 +101,7 @@ impl Command {
             Self::Demo(args) => block_on(demo::run(args)),
             Self::Testnet(args) => block_on(testnet::run(args, json)),
             Self::Node(args) => node::run(args),
+            Self::Stop(args) => block_on(stop::run(args)),
             Self::Observer(args) => observer::run(args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Bench(args) => bench::run(*args),

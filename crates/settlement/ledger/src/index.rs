@@ -8,11 +8,14 @@ use std::num::NonZero;
 
 use foldhash::quality::RandomState;
 use switchyard_crypto::prefetch;
+use switchyard_parallel as parallel;
 
 /// Each grows and shrinks alone, so one resizing covers about a thousandth of an index.
 const SHARDS: usize = 1024;
 /// So many places stay in the nearest cache until they are used.
 pub const WARMED_MAX: usize = 128;
+/// So many cells or memos make a part for [`Index::of`].
+pub const PART_ENTRIES: usize = 1 << 17;
 
 /// Takes bits that the shard's own table does not use. The first shard gets twice the share of the last:
 /// equal shards would all outgrow their tables at about the same moment.
@@ -148,7 +151,43 @@ impl Default for Index {
     }
 }
 
+/// Entries that one core has sorted by their shards, for [`Index::of`].
+pub struct Lot<'a> {
+    index: &'a Index,
+    by_shard: Vec<Vec<Entry>>,
+}
+
+impl Lot<'_> {
+    #[inline]
+    pub fn add<const BYTES: usize>(&mut self, start: &[u8; BYTES], cell: u32) {
+        let (shard, mark) = self.index.place(start);
+        self.by_shard[shard].push(Entry { mark, cell });
+    }
+}
+
 impl Index {
+    /// Builds an index on all cores. `add` gives the entries of one of the `parts`, and its results come back in their order.
+    pub fn of<Part: Send, Done: Send>(
+        parts: impl IntoIterator<Item = Part>,
+        add: impl Fn(Part, &mut Lot) -> Done + Sync,
+    ) -> (Self, Vec<Done>) {
+        let mut index = Self::default();
+        let sort = |part| {
+            let mut lot = Lot { index: &index, by_shard: vec![Vec::new(); SHARDS] };
+            let done = add(part, &mut lot);
+            (lot.by_shard, done)
+        };
+        let (lots, results): (Vec<_>, _) = parallel::map(parts, sort).into_iter().unzip();
+        parallel::map(index.shards.iter_mut().enumerate(), |(number, shard)| {
+            shard.entries = lots.iter().map(|lot| lot[number].len() as u32).sum();
+            if shard.entries > 0 {
+                shard.resize();
+                lots.iter().flat_map(|lot| &lot[number]).for_each(|entry| shard.put(*entry));
+            }
+        });
+        (index, results)
+    }
+
     #[inline]
     fn place<const BYTES: usize>(&self, start: &[u8; BYTES]) -> (usize, u32) {
         let word = |at: usize| {

@@ -4,7 +4,7 @@
 use switchyard_types::*;
 
 use crate::column::Undo;
-use crate::index::Index;
+use crate::index::{Index, PART_ENTRIES};
 use crate::pages::Page;
 use crate::shares::Tally;
 use crate::slots::{Fill, Slots};
@@ -42,10 +42,18 @@ pub struct Keys {
 
 impl Keys {
     pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
-        let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
-        (0..fill.cells)
-            .for_each(|number| derived.note(number, &[0; KEY_CELL_BYTES], slots.column.get(number)));
-        Self { slots, derived }
+        let slots = Slots::new(fill, pages);
+        let (index, sponsors) = Index::of((0..fill.cells).step_by(PART_ENTRIES), |first, lot| {
+            let numbers = first..fill.cells.min(first + PART_ENTRIES as u32);
+            let cells = numbers.map(|number| (number, KeyCell::read(slots.column.get(number))));
+            let kept = cells
+                .filter(|(_, cell)| is_kept(cell))
+                .inspect(|(number, cell)| lot.add(&cell.key.0, *number));
+            Vec::from_iter(kept.map(|(_, cell)| cell.sponsor))
+        });
+        let mut sponsored = Tally::default();
+        sponsors.into_iter().flatten().for_each(|sponsor| sponsored.change(sponsor, 1));
+        Self { slots, derived: Derived { index, sponsored } }
     }
 
     pub fn get(&self, number: u32) -> KeyCell {

@@ -14,6 +14,7 @@ mod application;
 mod column;
 mod currencies;
 mod cutter;
+mod delta;
 mod entries;
 mod genesis;
 mod governance;
@@ -48,6 +49,7 @@ mod suspension;
 mod tables;
 mod versions;
 
+pub use delta::{Changes, Delta, DeltaBase, DeltaMaker};
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
 pub use hashing::Decided;

@@ -129,6 +129,18 @@ impl Restorer {
         Some(())
     }
 
+    /// Takes all the pages and segments of ids, oldest first, on the caller's word that they are those of the outline.
+    pub(crate) fn take_checked(
+        &mut self,
+        pages: impl Iterator<Item = Page>,
+        ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
+    ) {
+        let assembly = self.assembly.as_mut().expect("the outline comes first");
+        assembly.pages.extend((1..).zip(pages));
+        self.next_piece = (1 + assembly.pages.len() + ids.len()) as u32;
+        assembly.ids = ids;
+    }
+
     fn pass_loose_pieces(&mut self) {
         while self.assembly.as_ref().is_some_and(|assembly| assembly.pages.contains_key(&self.next_piece)) {
             self.next_piece += 1;

@@ -8,7 +8,7 @@ use switchyard_types::Timestamp;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 
 /// The holds of one submission mostly have one deadline and neighbouring cells, so 64 cells share an entry as its bits.
-type Group = (Timestamp, u32);
+pub type Group = (Timestamp, u32);
 
 #[derive(Default)]
 pub struct Queue {
@@ -18,6 +18,11 @@ pub struct Queue {
 }
 
 impl Queue {
+    /// Each group comes once, with the bits of its cells.
+    pub fn of(groups: impl Iterator<Item = (Group, u64)>) -> Self {
+        Self { sorted: groups.collect(), ..Self::default() }
+    }
+
     /// Puts the cell in, or takes it out if it is in.
     #[inline]
     pub fn flip(&mut self, until: Timestamp, cell: u32) {

@@ -3,6 +3,8 @@
 //! Neighbours that are forgotten together cost one write. Only the last one's cell joins the list of free cells, and it
 //! names the others as its *spares*. Each of those keeps its bytes, which tell truly how its record ended, until it is used again.
 
+mod deriving;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -13,7 +15,7 @@ use super::Departures;
 use super::queue::{Queue, cells_of};
 use super::room::Occupancy;
 use crate::column::Undo;
-use crate::index::{Index, WARMED_MAX};
+use crate::index::Index;
 use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
@@ -90,15 +92,8 @@ pub struct Holds {
 
 impl Holds {
     pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
-        let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
-        for first in (0..fill.cells).step_by(WARMED_MAX) {
-            let cells = first..fill.cells.min(first + WARMED_MAX as u32);
-            derived.index.warm(cells.clone().map(|cell| id_in(slots.column.get(cell))));
-            cells.for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
-        }
-        let mut holds = Self { slots, derived, departures: Departures::default() };
-        holds.for_spares_of(0..fill.cells, Derived::remove);
-        holds
+        let slots = Slots::new(fill, pages);
+        Self { derived: deriving::derive(&slots), slots, departures: Departures::default() }
     }
 
     fn for_spares_of(&mut self, cells: impl Iterator<Item = u32>, apply: fn(&mut Derived, u32, &HoldRecord)) {
