@@ -148,9 +148,12 @@ impl Line {
     /// The rate at which new batches may fill the window, if the line is full.
     fn intake_bytes_per_second(&self) -> Option<f64> {
         let left = WINDOW.saturating_sub(self.gauge.backlog).div_duration_f64(WINDOW_FILLING);
-        let doublings = (self.gauge.sampled - self.busy).div_duration_f64(WINDOW_DOUBLING);
-        let gain = left.max(TRICKLE) * doublings.min(WINDOW_DOUBLINGS_MAX).exp2();
-        self.is_full().then(|| self.gauge.peak() * gain)
+        self.is_full().then(|| self.gauge.peak() * left.max(TRICKLE) * self.widening())
+    }
+
+    /// How many times wider the line may have become, since it has been clear.
+    fn widening(&self) -> f64 {
+        (self.gauge.sampled - self.busy).div_duration_f64(WINDOW_DOUBLING).min(WINDOW_DOUBLINGS_MAX).exp2()
     }
 
     fn intake_bytes_at(&self, now: Time) -> Option<f64> {
@@ -162,6 +165,8 @@ impl Line {
     fn bytes_per_second(&self, share: Share) -> Option<f64> {
         let (backlogged, peak) = self.full?;
         let gain = (self.gauge.sampled - backlogged).div_duration_f64(SHARE_DOUBLING).exp2();
+        // A leader's peak is mostly what it deals, so a share of that alone would never find a wider line.
+        let gain = if matches!(share, Share::Dealing) { gain.max(self.widening()) } else { gain };
         Some(peak * gain / f64::from(share as u8))
     }
 

@@ -214,6 +214,10 @@ impl Core {
             self.entrust_newest_batch(leader);
         }
         let relay_patience = 3 * (self.peers.round_trip() + self.pace.proposal);
+        let proposed =
+            self.own_batches.by_age.values().rfind(|own| self.mempool.pool.is_pinned(own.batch.id()));
+        let proposed_through =
+            proposed.map_or(Time(0), |own| own.submitted).max(self.own_batches.served_through);
         for own in self.own_batches.by_age.values_mut() {
             if let Reach::Entrusted { relay, leader } = own.reach
                 && reach == Reach::Leader(leader)
@@ -224,12 +228,20 @@ impl Core {
                 self.gathering.avoided.insert(relay);
             }
             if own.reach == Reach::Dealt && (!is_doubted || self.mempool.pool.is_pinned(own.batch.id())) {
-                // A leader that has served much later ones lacks it, perhaps since it had no room for a failed view's batches.
-                let is_passed = self.own_batches.served_through - own.submitted > REPORT_AFTER
+                // A leader that has proposed much later ones lacks it, perhaps since it had no room for a failed view's batches.
+                let is_passed = proposed_through - own.submitted > REPORT_AFTER
                     && !self.mempool.pool.is_pinned(own.batch.id());
                 // From then on it is resent like any other, before the pools drop it.
                 if is_passed || self.now - own.submitted > RESEND_MAX {
                     (own.reach, own.resend) = (reach, self.now);
+                }
+                // An id would cost the leader a further round trip.
+                if is_passed
+                    && matches!(reach, Reach::Leader(_))
+                    && self.peers.line.afford_resending(self.now, own.batch.bytes().len())
+                {
+                    own.resend = self.now + RESEND_FIRST;
+                    own.send(self.config.me, &mut self.outbox);
                 }
             } else if own.reach != reach && !own.reach.is_everybody() {
                 own.reach = reach;

@@ -1,4 +1,3 @@
-
 use super::*;
 use crate::backlog::{CREDITED_WAIT_MAX, ROOM_WAIT_MAX, TURN_WAIT_MAX};
 

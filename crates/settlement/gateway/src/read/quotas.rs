@@ -118,7 +118,8 @@ impl Context {
         weight: usize,
     ) -> Result<Turn<'a>, Refusal> {
         let lane = &caller.lanes.0[quota as usize];
-        let in_flight = lane.in_flight.try_acquire_many(weight.div_ceil(TURNS_PER_READ_IN_FLIGHT) as u32).ok();
+        let in_flight =
+            lane.in_flight.try_acquire_many(weight.div_ceil(TURNS_PER_READ_IN_FLIGHT) as u32).ok();
         let patience = if in_flight.is_some() { READ_PATIENCE } else { READ_WAIT_MAX };
         let _first = self.queue_for(&lane.booking, patience).await?;
         let open = self.turns.quotas[quota as usize].turn(self, weight, patience).await?;

@@ -58,7 +58,8 @@ async fn all_are_served(connections: usize, calls: usize, request: AccountsReque
     validator.submit(&payment).await.unwrap();
     for mut api in (0..connections).flat_map(|_| vec![validator.api(); calls]) {
         let request = request.clone();
-        reads.spawn(async move { api.get_accounts(request).await.map(|its| its.into_inner().accounts.len()) });
+        reads
+            .spawn(async move { api.get_accounts(request).await.map(|its| its.into_inner().accounts.len()) });
     }
     for read in validator.run(reads.join_all()).await {
         assert_eq!(read.unwrap(), request.accounts.len());
