@@ -1,5 +1,7 @@
 # One window, and junk
 
+> Superseded in part by [Credit, and a window that stays](credit-and-a-window-that-stays.md).
+
 **Problem.** Release 0.3.0 limited intake by four rules: a share, an age, a window that applied while the network looked crowded, and a
 rate for files in the gateway. Nine liars could make the network look crowded. A leader always filled 10 MiB, so in an overload every
 transfer queued behind seconds of work. A key that owned nothing could have its submissions stored by everyone.
