@@ -231,7 +231,7 @@ impl Line {
 
     /// Whether the next batch should wait for more than this `room`.
     pub fn is_too_soon(&self, now: Time, room: &Room) -> bool {
-        self.is_full()
+        self.is_tight()
             && now - self.last_batch.0 < BATCH_INTERVAL
             && room.line_bytes.min(room.window_bytes) < BATCH_BYTES_MAX
     }
