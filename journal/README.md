@@ -48,6 +48,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Changes without a restart](decisions/changes-without-a-restart.md)
 - [Claiming a name before paying under it](decisions/claiming-a-name.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [Clients' connections inside the buffer cap](decisions/client-memory.md)
+- [Credit, and a window that stays](decisions/credit-and-a-window-that-stays.md)
 - [Crossing a change of members](decisions/crossing-a-change-of-members.md)
 - [CUBIC on clean links, BBR on lossy ones](decisions/congestion-control.md)
 - [Dealing pieces](decisions/dealing-pieces.md)
@@ -104,7 +105,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [One schedule](decisions/one-schedule.md)
 - [One stand-in for a busy member](decisions/one-stand-in.md). *Superseded in part by [A pace for reads](decisions/a-pace-for-reads.md).*
 - [One thread for the engine and all its links](decisions/one-thread-for-the-links.md)
-- [One window, and junk](decisions/one-window.md)
+- [One window, and junk](decisions/one-window.md). *Superseded in part by [Credit, and a window that stays](decisions/credit-and-a-window-that-stays.md).*
 - [Order as a signed dependency](decisions/order-as-a-signed-dependency.md)
 - [Origins that deal](decisions/origins-that-deal.md)
 - [Overload fed itself](decisions/overload-fed-itself.md)
