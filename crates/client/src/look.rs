@@ -98,6 +98,12 @@ impl Client {
         }
     }
 
+    /// Whether [`Self::await_look`] would succeed at once.
+    pub(crate) fn is_covered_by_look(&self) -> bool {
+        let (looks, chain) = (&self.shared.looks, &self.shared.chain);
+        self.only.is_some() || looks.is_younger_than(COVER) && looks.rivals.require_none(chain).is_ok()
+    }
+
     /// Rules 1 and 6, for the answer to a call that `began` then.
     pub(crate) async fn await_look(&self, began: Instant) -> Result<(), Error> {
         let looks = &self.shared.looks;

@@ -1,4 +1,4 @@
-//! Where a crowd that fails over sends its payments. It is a model of the Rust client's rules for stand-ins, which copies
+//! Where a crowd that fails over sends its payments. It is a model of release 0.8.0's rules for stand-ins, which copies
 //! nothing that is merely slow, and has no limit on its retries.
 
 use std::collections::BTreeMap;

@@ -68,6 +68,7 @@ impl Cluster {
     /// Begins a planned stop.
     pub fn terminate(&mut self, machine: MachineId) {
         self.give(machine, switchyard_engine::Input::Drain);
+        self.machines[machine].process.iter_mut().for_each(|its| its.gateway.is_draining = true);
     }
 
     /// A planned stop of these machines at once. It runs until the last process has ended.

@@ -58,5 +58,6 @@ mod suite;
 mod summonses;
 mod switches;
 mod trickling;
+mod triggers;
 mod tripping;
 mod upgrade;
