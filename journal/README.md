@@ -88,6 +88,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Making a sync cheap with 49 validators on one disk](decisions/syncing-the-log.md)
 - [Making one validator use its cores](decisions/using-the-cores.md)
 - [Making random runs find rare forks](decisions/finding-rare-forks.md)
+- [Members take turns to stop by the common clock](decisions/turns-to-stop.md)
 - [Members' records and a leaver's accounts](decisions/members-and-their-records.md)
 - [Named payments expire together](decisions/named-payments-expire-together.md)
 - [Names on a cold cache](decisions/names-on-a-cold-cache.md)

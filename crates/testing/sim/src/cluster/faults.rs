@@ -80,7 +80,8 @@ impl Cluster {
     }
 
     pub(super) fn stop_if_drained(&mut self, machine: MachineId) {
-        let Some(process) = self.machines[machine].process.as_mut().filter(|its| its.engine.is_drained()) else {
+        let Some(process) = self.machines[machine].process.as_mut().filter(|its| its.engine.is_drained())
+        else {
             return;
         };
         process.executor.finish();

@@ -133,7 +133,8 @@ fn a_returning_validator_takes_no_payment_that_would_wait_for_its_backlog() {
     let mut hardware = Hardware::new(8.0, 1000.0);
     let mut cluster = quiet(Setup::on(hardware, "pbft", 4));
     let laggard = cluster.others(&[cluster.leader().unwrap()])[2];
-    let load = Crowd { transfers_per_payment: 100, is_tagged: true, ..Crowd::at(&cluster.others(&[laggard])) };
+    let load =
+        Crowd { transfers_per_payment: 100, is_tagged: true, ..Crowd::at(&cluster.others(&[laggard])) };
     cluster.add_crowd(load, 10_000);
     cluster.kill(laggard);
     cluster.run_for(seconds(3));
