@@ -48,6 +48,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Changes without a restart](decisions/changes-without-a-restart.md)
 - [Claiming a name before paying under it](decisions/claiming-a-name.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [Clients' connections inside the buffer cap](decisions/client-memory.md)
+- [Credit, and a window that stays](decisions/credit-and-a-window-that-stays.md)
 - [Crossing a change of members](decisions/crossing-a-change-of-members.md)
 - [CUBIC on clean links, BBR on lossy ones](decisions/congestion-control.md)
 - [Dealing pieces](decisions/dealing-pieces.md)
@@ -87,6 +88,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Making a sync cheap with 49 validators on one disk](decisions/syncing-the-log.md)
 - [Making one validator use its cores](decisions/using-the-cores.md)
 - [Making random runs find rare forks](decisions/finding-rare-forks.md)
+- [Members take turns to stop by the common clock](decisions/turns-to-stop.md)
 - [Members' records and a leaver's accounts](decisions/members-and-their-records.md)
 - [Named payments expire together](decisions/named-payments-expire-together.md)
 - [Names on a cold cache](decisions/names-on-a-cold-cache.md)
@@ -104,7 +106,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [One schedule](decisions/one-schedule.md)
 - [One stand-in for a busy member](decisions/one-stand-in.md). *Superseded in part by [A pace for reads](decisions/a-pace-for-reads.md).*
 - [One thread for the engine and all its links](decisions/one-thread-for-the-links.md)
-- [One window, and junk](decisions/one-window.md)
+- [One window, and junk](decisions/one-window.md). *Superseded in part by [Credit, and a window that stays](decisions/credit-and-a-window-that-stays.md).*
 - [Order as a signed dependency](decisions/order-as-a-signed-dependency.md)
 - [Origins that deal](decisions/origins-that-deal.md)
 - [Overload fed itself](decisions/overload-fed-itself.md)
@@ -730,6 +732,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The large drills beside 0.7.0](measurements/the-large-drills-beside-0-7.md)
 - [The night on separate machines](measurements/the-night-on-separate-machines.md)
 - [The night under failures, and with large packets](measurements/the-night-under-failures.md)
+- [The night with credit and stages](measurements/the-night-with-credit-and-stages.md)
 - [The night's roofline, and the way towards it](measurements/the-nights-roofline.md)
 - [The runs of 0.5.0](measurements/runs-of-0-5.md)
 - [The runs of release 0.7.0](measurements/runs-of-0-7.md)

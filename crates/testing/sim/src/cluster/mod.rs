@@ -12,6 +12,7 @@ mod lifecycle;
 mod limited;
 mod machine;
 mod members;
+mod programs;
 mod progress;
 mod schemers;
 mod theft;
