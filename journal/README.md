@@ -44,6 +44,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An intake on three threads](decisions/an-intake-on-three-threads.md)
 - [An open hold keeps its labels](decisions/an-open-hold-keeps-its-labels.md)
 - [Attestations name their era](decisions/attestations-name-their-era.md)
+- [Calming the view changes](decisions/calming-the-view-changes.md)
 - [Catching a censor without letting a liar depose an honest leader](decisions/catching-censors.md). *Superseded in part by [One deadline for a leader](decisions/one-deadline.md).*
 - [Changes without a restart](decisions/changes-without-a-restart.md)
 - [Claiming a name before paying under it](decisions/claiming-a-name.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
