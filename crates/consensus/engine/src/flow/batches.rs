@@ -46,7 +46,7 @@ impl Core {
 
     pub fn intake(&self) -> Result<Room, DropReason> {
         self.may_submit()?;
-        if self.has_closed_its_door() {
+        if self.has_closed_its_door() || self.is_returning() {
             return Err(DropReason::Behind);
         }
         let waiting_bytes = self.is_carrying().then(|| self.mempool.pool.own_loose_bytes());
@@ -151,7 +151,8 @@ impl Core {
         self.mempool.pool.credit.pass_time(step.proposal.time);
         used.iter().for_each(|&batch| self.mempool.pool.credit.note_commit(batch));
         let age = self.peers.network_time(self.now) - step.proposal.time;
-        let fetched = self.mempool.commit(&self.outlook(), step, age, before);
+        let fetched =
+            self.mempool.commit(&self.outlook(), step, age, self.backlog.is_recent(self.now), before);
         // A carried batch has no origin here either.
         if !self.is_carrying() {
             fetched.into_iter().for_each(|batch| self.name_withholder(batch, Some(age)));

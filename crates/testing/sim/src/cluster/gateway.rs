@@ -2,33 +2,67 @@
 //!
 //! On unlimited hardware the door is told of unlimited room, so that a scenario decides what its engines are given.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use std::time::Instant;
 
-use switchyard_door::{Charge, Cut, Door, Queued, ROOM_POLL_INTERVAL, Visitor};
+use switchyard_dispatch::{Answer, Signs, Verdict};
+use switchyard_door::{
+    Charge, Credit, Cut, Door, PULSE_INTERVAL, Queued, ROOM_POLL_INTERVAL, StreamId, Visitor,
+};
 use switchyard_engine::{DropReason, Input, Room};
 use switchyard_types::*;
 
+use super::programs::{Reply, verdict};
 use super::{Cluster, CrowdId, Job, MachineId};
 use crate::Detail;
 use crate::hardware::Thread;
 use crate::trace::Brief;
 
-const UNLIMITED: Room = Room { bytes: usize::MAX, window_bytes: usize::MAX, line_bytes: usize::MAX };
+pub(super) const UNLIMITED: Room =
+    Room { bytes: usize::MAX, window_bytes: usize::MAX, line_bytes: usize::MAX };
 
 pub(super) struct Gateway {
     pub door: Door<Ticket>,
+    pub is_draining: bool,
     /// Stands for time zero. The door only compares times, so its value changes nothing.
     origin: Instant,
-    streams: BTreeMap<Option<(CrowdId, usize)>, Visitor>,
+    streams: BTreeMap<Option<(CrowdId, usize)>, Connection>,
     /// No batch leaves before this unless it is full.
     due: Time,
     /// The last cut found no room.
     rests_until: Time,
-    /// Submitted, and neither committed nor dropped yet.
+    /// Submitted, and neither committed nor dropped yet. Copies can make a batch again, and their tickets follow the first.
     pending: BTreeMap<BatchId, Vec<Ticket>>,
     /// Those that were ordered before what they come after.
     out_of_order: Vec<Submission>,
+}
+
+/// A client's connection, with its one stream.
+struct Connection {
+    visitor: Visitor,
+    stream: StreamId,
+    /// Only a program has any, and only a program is sent messages.
+    credit: Option<Credit>,
+    owed: usize,
+    unsent: Vec<Answer<bool>>,
+    sent_at: Option<Time>,
+}
+
+impl Connection {
+    fn new(door: &Door<Ticket>, has_credit: bool) -> Self {
+        let visitor = door.new_visitor();
+        let stream = if has_credit { door.new_stream_with_credit() } else { visitor.calls };
+        Self {
+            visitor,
+            stream,
+            credit: has_credit.then(Credit::default),
+            owed: 0,
+            unsent: Vec::new(),
+            sent_at: None,
+        }
+    }
 }
 
 pub(super) struct Ticket {
@@ -48,6 +82,13 @@ pub(super) enum Sent {
         since: Time,
         bytes: usize,
     },
+    /// The same, and all its copies share one encoding.
+    ByProgram {
+        stream: (CrowdId, usize),
+        number: u64,
+        bytes: usize,
+        encoding: Rc<OnceCell<Vec<u8>>>,
+    },
 }
 
 impl Sent {
@@ -58,7 +99,7 @@ impl Sent {
     fn bytes(&self) -> usize {
         match self {
             Self::Signed { encoding, .. } => encoding.len(),
-            Self::ByCrowd { bytes, .. } => *bytes,
+            Self::ByCrowd { bytes, .. } | Self::ByProgram { bytes, .. } => *bytes,
         }
     }
 }
@@ -74,6 +115,7 @@ impl Gateway {
         let (door, streams, pending, out_of_order) = Default::default();
         Self {
             door,
+            is_draining: false,
             origin: Instant::now(),
             streams,
             due: Time(0),
@@ -85,6 +127,13 @@ impl Gateway {
 
     pub fn owes_answer(&self) -> bool {
         !self.pending.is_empty() || !self.door.is_empty()
+    }
+
+    fn answer(&mut self, sent: &Sent, verdict: Verdict) {
+        let &Sent::ByProgram { stream, number, .. } = sent else { return };
+        let connection = self.streams.get_mut(&Some(stream)).expect("connections stay");
+        connection.owed -= 1;
+        connection.unsent.push(Answer { number, verdict, detail: verdict == Verdict::Receipt });
     }
 
     fn instant(&self, now: Time) -> Instant {
@@ -113,20 +162,40 @@ impl Cluster {
         let (mut tickets, mut refused) = (Vec::new(), Vec::new());
         let is_behind = gateway.door.room().is_none();
         let now = gateway.instant(now);
-        let visitor = &*gateway.streams.entry(stream).or_insert_with(|| gateway.door.new_visitor());
-        let mut admission =
-            gateway.door.admit(now, visitor, visitor.calls, message.iter().map(Sent::bytes).sum());
+        let has_credit = matches!(message.first(), Some(Sent::ByProgram { .. }));
+        let Connection { visitor, stream, credit, owed, .. } =
+            gateway.streams.entry(stream).or_insert_with(|| Connection::new(&gateway.door, has_credit));
+        *owed += message.len();
+        let bytes = message.iter().map(Sent::bytes).sum();
+        let mut admission = gateway.door.admit(now, visitor, *stream, credit.as_mut(), bytes);
         for sent in message {
             match admission.reserve(sent.bytes()).filter(|_| !is_behind) {
                 None if is_limited => refused.push(sent),
                 _held => tickets.push(Ticket { sent, _held }),
             }
         }
-        let unplaced = gateway.door.push(now, visitor.calls, tickets);
+        let unplaced = gateway.door.push(now, *stream, tickets);
         refused
             .iter()
             .chain(unplaced.iter().map(|ticket| &ticket.sent))
             .for_each(|sent| self.refuse(machine, sent));
+    }
+
+    /// The next message to a program, if one is due.
+    pub(super) fn reply(&mut self, machine: MachineId, stream: (CrowdId, usize)) -> Option<Reply> {
+        let (now, process) = (self.now(), self.process(machine));
+        let Gateway { door, streams, is_draining, .. } = &mut process.gateway;
+        let connection = streams.get_mut(&Some(stream))?;
+        let (credit, is_owed) = (connection.credit.as_mut()?, connection.owed > 0);
+        door.grant(&connection.visitor, connection.stream, credit, is_owed);
+        let is_due = connection.sent_at.is_none_or(|last| is_owed && now - last >= PULSE_INTERVAL);
+        let is_pulse = connection.unsent.is_empty();
+        (is_due || !is_pulse || credit.is_worth_telling()).then(|| {
+            connection.sent_at = Some(now);
+            let (is_slow, is_draining) = (process.engine.is_slow(), *is_draining);
+            let signs = Signs { credit: credit.tell(), is_pulse, is_slow, is_draining };
+            (signs, std::mem::take(&mut connection.unsent))
+        })
     }
 
     pub(super) fn refuse(&mut self, machine: MachineId, sent: &Sent) {
@@ -134,6 +203,10 @@ impl Cluster {
         match *sent {
             Sent::Signed { id, .. } => self.note_refusal(id),
             Sent::ByCrowd { crowd, since, .. } => self.crowds[crowd.0].count_refusal(now, machine, since),
+            Sent::ByProgram { .. } => {
+                let gateway = &mut self.process(machine).gateway;
+                gateway.answer(sent, gateway.door.room().map_or(Verdict::Behind, |_| Verdict::Busy));
+            }
         }
     }
 
@@ -160,13 +233,16 @@ impl Cluster {
             match &ticket.sent {
                 Sent::Signed { encoding, .. } => bytes.extend(encoding),
                 Sent::ByCrowd { crowd, .. } => bytes.extend(encode(&self.crowd_payment(*crowd))),
+                Sent::ByProgram { stream: (crowd, _), encoding, .. } => {
+                    bytes.extend(encoding.get_or_init(|| encode(&self.crowd_payment(*crowd))))
+                }
             }
         }
         let batch = Batch::new(bytes.into()).expect("they fit a batch");
         let (now, process) = (self.now(), self.process(machine));
         let due = now + process.engine.batch_interval();
         process.gateway.due = due;
-        process.gateway.pending.insert(batch.id(), tickets);
+        process.gateway.pending.entry(batch.id()).or_default().extend(tickets);
         let checked = self.checks.verdict(&self.network_id, batch.clone()).expect("the signatures are good");
         match self.is_limited() {
             true => self.work_on(machine, Thread::Intake, &[batch], Job::Submit(checked)),
@@ -184,7 +260,12 @@ impl Cluster {
     pub(super) fn dropped(&mut self, machine: MachineId, batch: BatchId, reason: DropReason, sent: bool) {
         self.log(Detail::Events, format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)));
         let tickets = self.process(machine).gateway.pending.remove(&batch).unwrap_or_default();
-        tickets.iter().filter(|_| !sent).for_each(|ticket| self.refuse(machine, &ticket.sent));
+        for ticket in tickets {
+            match sent {
+                true => self.process(machine).gateway.answer(&ticket.sent, Verdict::Behind),
+                false => self.refuse(machine, &ticket.sent),
+            }
+        }
     }
 
     /// Ends the machine's own batches in `commit`.
@@ -194,12 +275,13 @@ impl Cluster {
             for (batch, start) in batches[..execution.batches_used as usize].iter().zip(&execution.starts) {
                 let gateway = &mut self.process(machine).gateway;
                 let Some(tickets) = gateway.pending.remove(&batch.id()) else { continue };
-                let fates = &execution.fates[start.fates as usize..][..tickets.len()];
+                let fates = &execution.fates[start.fates as usize..][..batch.glances().count()];
                 if fates.contains(&Fate::OutOfOrder) {
                     let early = batch.submissions().zip(fates).filter(|(_, fate)| **fate == Fate::OutOfOrder);
                     gateway.out_of_order.extend(early.map(|((submission, _), _)| submission));
                 }
-                for (ticket, &fate) in tickets.iter().zip(fates) {
+                for (ticket, &fate) in tickets.iter().zip(fates.iter().cycle()) {
+                    self.process(machine).gateway.answer(&ticket.sent, verdict(fate));
                     if let Sent::ByCrowd { crowd, since, .. } = ticket.sent {
                         self.crowds[crowd.0].count_answer(now, machine, since, fate);
                     }
