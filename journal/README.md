@@ -91,6 +91,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Making random runs find rare forks](decisions/finding-rare-forks.md)
 - [Members take turns to stop by the common clock](decisions/turns-to-stop.md)
 - [Members' records and a leaver's accounts](decisions/members-and-their-records.md)
+- [Messages that move no money](decisions/messages-that-move-no-money.md)
 - [Named payments expire together](decisions/named-payments-expire-together.md)
 - [Names on a cold cache](decisions/names-on-a-cold-cache.md)
 - [Names that count lines](decisions/names-that-count-lines.md)
