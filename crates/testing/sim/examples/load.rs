@@ -85,6 +85,9 @@ struct Args {
     /// Clients send what is refused or lost to a stand-in.
     #[arg(long)]
     fail_over: bool,
+    /// The real client's core sends the payments, on credit.
+    #[arg(long)]
+    client: bool,
     /// Ends each row with the wasted bytes for each transfer by cause, and the view changes by reason.
     #[arg(long)]
     causes: bool,
@@ -187,6 +190,7 @@ fn run(args: &Args, Run(steps): &Run) -> String {
             transfers_per_payment: args.transfers.get(),
             is_tagged: args.tagged,
             fails_over: args.fail_over,
+            runs_client: args.client,
             ..Crowd::at(&origins)
         },
         WARM_UP_RATE,

@@ -10,6 +10,7 @@ use switchyard_types::*;
 
 use super::failover::Failover;
 use super::gateway::Sent;
+use super::programs::Program;
 use super::{Cluster, Event, MachineId};
 
 /// The longest gap between two turns of a crowd.
@@ -25,6 +26,8 @@ pub struct Crowd {
     pub is_tagged: bool,
     /// A payment that is refused at the door, or whose validator is lost, goes to a stand-in. Otherwise it is given up.
     pub fails_over: bool,
+    /// The real client's core sends its payments, one for each of the machines. It heeds credit, and fails over by itself.
+    pub runs_client: bool,
 }
 
 impl Crowd {
@@ -36,6 +39,7 @@ impl Crowd {
             transfers_per_payment: 1,
             is_tagged: false,
             fails_over: false,
+            runs_client: false,
         }
     }
 }
@@ -51,6 +55,11 @@ pub(super) struct Paying {
     /// In millionths of a transfer.
     owed: u64,
     failover: Option<Failover>,
+    /// By their members' machines.
+    programs: BTreeMap<MachineId, Program>,
+    /// They do not run before then. The payments that fall due meanwhile wait for them, each with its machine and time.
+    frozen_until: Time,
+    unbegun: Vec<(MachineId, Time)>,
     tally: Tally,
 }
 
@@ -62,6 +71,8 @@ pub struct Tally {
     pub committed: u64,
     /// At the door, or by the ledger.
     pub refused: u64,
+    /// Sent again by the real client.
+    pub copies: u64,
     waits: Vec<Duration>,
 }
 
@@ -101,12 +112,18 @@ impl Paying {
         if self.failover.as_mut().is_some_and(|failover| !failover.note_answer(machine, began)) {
             return;
         }
-        if fate != Fate::Included {
-            self.tally.refused += self.crowd.transfers_per_payment as u64;
-            return;
-        }
-        self.tally.committed += self.crowd.transfers_per_payment as u64;
-        self.tally.waits.push(now - began);
+        self.count_end((fate == Fate::Included).then(|| now - began));
+    }
+
+    /// Only a payment that was committed has a `wait`.
+    pub fn count_end(&mut self, wait: Option<Duration>) {
+        let count = if wait.is_some() { &mut self.tally.committed } else { &mut self.tally.refused };
+        *count += self.crowd.transfers_per_payment as u64;
+        self.tally.waits.extend(wait);
+    }
+
+    pub fn count_sending(&mut self, is_copy: bool) {
+        self.tally.copies += if is_copy { self.crowd.transfers_per_payment as u64 } else { 0 };
     }
 }
 
@@ -160,6 +177,9 @@ impl Cluster {
             transfers_per_second,
             last_turn: now,
             owed: 0,
+            programs: BTreeMap::new(),
+            frozen_until: now,
+            unbegun: Vec::new(),
             tally,
         });
         self.agenda.at(now, Event::Crowd(id));
@@ -168,6 +188,17 @@ impl Cluster {
 
     pub fn set_rate(&mut self, crowd: CrowdId, transfers_per_second: u64) {
         self.crowds[crowd.0].transfers_per_second = transfers_per_second;
+    }
+
+    /// Ends the crowd's load, and gives up the payments that it has not sent.
+    pub fn withdraw(&mut self, crowd: CrowdId) {
+        self.set_rate(crowd, 0);
+        self.crowds[crowd.0].programs.values_mut().for_each(Program::give_up_unsent);
+    }
+
+    /// Takes the processor from the crowd's programs for this `span`.
+    pub fn freeze_crowd(&mut self, crowd: CrowdId, span: Duration) {
+        self.crowds[crowd.0].frozen_until = self.now() + span;
     }
 
     /// Runs for `span`, and says what happened in it.
@@ -222,6 +253,19 @@ impl Cluster {
         if is_tagged { self.tagged_payment(transfers) } else { self.payment(transfers) }
     }
 
+    fn run_programs(&mut self, id: CrowdId) {
+        let (now, paying) = (self.now(), &mut self.crowds[id.0]);
+        if now < paying.frozen_until {
+            return;
+        }
+        let (mut programs, bytes) = (mem::take(&mut paying.programs), paying.payment_bytes);
+        for (home, began) in mem::take(&mut paying.unbegun) {
+            programs.entry(home).or_insert_with(|| Program::new(self, id, home)).pay(now, began, bytes);
+        }
+        programs.values_mut().for_each(|program| program.run(self));
+        self.crowds[id.0].programs = programs;
+    }
+
     pub(super) fn run_crowd(&mut self, id: CrowdId) {
         let now = self.now();
         self.agenda.at(now + self.dice.up_to(TURN_MAX), Event::Crowd(id));
@@ -233,6 +277,10 @@ impl Cluster {
         while let Some(rest) = owed.checked_sub(transfers * 1_000_000) {
             (*owed, tally.offered) = (rest, tally.offered + transfers);
             payments.push((self.dice.pick(&crowd.machines), self.dice.below(crowd.streams_per_machine), now));
+        }
+        if crowd.runs_client {
+            self.crowds[id.0].unbegun.extend(payments.into_iter().map(|(home, _, began)| (home, began)));
+            return self.run_programs(id);
         }
         if let Some(mut failover) = self.crowds[id.0].failover.take() {
             let again = failover.take_due(self).into_iter().map(|(machine, since)| (machine, 0, since));
