@@ -68,7 +68,13 @@ impl Server {
     }
 
     /// Serves until the `shutdown` has begun and every open request has its answer. It leaves the adapter `own_files` of its limit.
-    pub async fn serve(self, router: Router, rooms: Rooms, own_files: impl Fn() -> usize, shutdown: Shutdown) {
+    pub async fn serve(
+        self,
+        router: Router,
+        rooms: Rooms,
+        own_files: impl Fn() -> usize,
+        shutdown: Shutdown,
+    ) {
         let (running, mut ended) = mpsc::channel::<Infallible>(1);
         loop {
             let accepted = tokio::select! {
