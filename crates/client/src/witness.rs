@@ -44,7 +44,7 @@ impl Client {
                     words.hear(word)
                 }
             };
-            let plan = Plan { kind: Kind::Read, prefer: None, width: 1, queues: false };
+            let plan = Plan { kind: Kind::Read, prefer: None, width: 1 };
             let ask = |source| {
                 let link = self.link(source);
                 let (seated, answer) = (link.require_validator(), ask(self.clone(), link.clone(), floor));
@@ -191,7 +191,11 @@ impl Link {
                 Setback::unreachable(format!("its address in network.toml is that of validator {claimed}"))
             }
         };
-        (claimed == u32::from(self.validator.0)).then_some(()).ok_or_else(mistaken)
+        let is_itself = claimed == u32::from(self.validator.0);
+        if !is_itself && matches!(self.route, Route::Validator(_)) {
+            self.line.hang_up();
+        }
+        is_itself.then_some(()).ok_or_else(mistaken)
     }
 }
 

@@ -21,6 +21,7 @@ mod keys;
 mod letters;
 mod mention;
 mod message;
+mod notices;
 mod old_peers;
 mod outbox;
 mod outgoing;
@@ -63,6 +64,7 @@ pub struct Iso {
     records: records::Records,
     inbox: inbox::Inbox,
     outbox: outbox::Outbox,
+    notices: notices::Notices,
     for_callers: decoder::Decoder,
     /// Anybody may bring a delivery, so those have threads of their own.
     for_peers: decoder::Decoder,
@@ -90,6 +92,7 @@ impl Iso {
         Ok(Self {
             inbox: inbox::Inbox::open(data, config.keeping(), &directory.accounts())?,
             outbox: outbox::Outbox::open(data, config.keeping())?,
+            notices: notices::Notices::open(data, config.keeping())?,
             records: records::Records::new(directory, config.salt_file.is_some() || is_test_network),
             for_callers: Default::default(),
             for_peers: Default::default(),
@@ -121,6 +124,10 @@ impl Iso {
     pub fn failed_calls(&self) -> impl Iterator<Item = (String, u64)> + use<> {
         let count = |bank: &directory::Bank| Some((bank.bic.clone(), bank.courier.as_ref()?.failed_calls()));
         Vec::from_iter(self.directory().banks().filter_map(count)).into_iter()
+    }
+
+    pub fn bank_count(&self) -> usize {
+        self.directory().banks().count()
     }
 
     /// That of a message which `from` pays. It has the account, since anybody can copy an id into a submission of their own.

@@ -51,6 +51,35 @@ async fn a_flood_of_a_scarce_kind_of_call_gets_only_its_own_connection_refused()
     }
 }
 
+/// Makes so many `calls` at once on each of the `connections`.
+async fn all_are_served(connections: usize, calls: usize, request: AccountsRequest) {
+    let (mut validator, mut reads) = (Validator::new(), JoinSet::new());
+    let payment = validator.chain.pay(1, 2, 5);
+    validator.submit(&payment).await.unwrap();
+    for mut api in (0..connections).flat_map(|_| vec![validator.api(); calls]) {
+        let request = request.clone();
+        reads
+            .spawn(async move { api.get_accounts(request).await.map(|its| its.into_inner().accounts.len()) });
+    }
+    for read in validator.run(reads.join_all()).await {
+        assert_eq!(read.unwrap(), request.accounts.len());
+    }
+}
+
+/// Together they take over a second of the quota.
+#[tokio::test]
+async fn the_reads_that_a_connection_may_have_in_flight_wait_for_their_turns() {
+    let accounts = vec![1; READ_ACCOUNTS_MAX];
+    all_are_served(6, 6, AccountsRequest { accounts, without_proofs: true, ..Default::default() }).await;
+}
+
+/// As at a stand-in, which must prove every answer.
+#[tokio::test]
+async fn long_replies_wait_for_the_earlier_ones_to_leave() {
+    let request = AccountsRequest { accounts: vec![1; READ_PROOFS_MAX], ..Default::default() };
+    all_are_served(1, READS_IN_FLIGHT_MAX, request).await;
+}
+
 #[tokio::test]
 async fn a_read_of_a_block_does_not_wait_out_another_connections_reads_of_names() {
     const CALLS: usize = 60;
