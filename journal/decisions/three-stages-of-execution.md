@@ -12,3 +12,69 @@ had been away returned slowly or never. Of that thread's time, BLAKE3 took 29%, 
 - The **preparer** decodes, and hashes ids and contents. It decodes each payment into the memory of an earlier one.
 - The **executor** decides outcomes under the ledger's lock. At a block's end it copies out the leaves that have changed.
 - The **hasher** brings the trees up to date from those copies, hashes the entries, and completes the header.
+
+The state depends on hashes in two places. It holds the peaks of the headers' mountain range, which only the hasher now keeps. And a new era is named after
+its parent block, so the executor waits for the hashing at an epoch's end. It also waits before it undoes a fork. To wait means to work through the hasher's
+queue itself, unless the hasher is at it. So the ledger still has no threads, and the simulator runs the same code on one.
+
+Each tree has its own lock, and may be some blocks behind its cells. A proof already hashed again every leaf that had changed since its height, so it is right
+however far the tree has come. The random runs check that with a ledger whose hashing is five proposals behind. Stored chains of every version replay to the same headers.
+
+A replay at a start hashes on a second thread too, and a laggard's proposals pass the same three threads as live ones.
+
+### Most searches for ids were for nothing
+
+An accept is late if a later try of it has been refused, and such a refusal leaves a memo for its second. So each accept hashed about six keys one by one, allocated for
+each, and missed the cache for each. That was most of the 15% that we had put down to ids. The ledger now keeps the time of the latest refused try, overall and in 4,096 buckets,
+and searches only if that is later than the submission's own.
+
+## The roofline
+
+These are for one submission of the night among 300 million accounts, in blocks of about 1,500, by counting.
+
+| Stage | What bounds it | Floor in µs |
+|---|---|---|
+| Preparer | 4 compressions of BLAKE3, and writing 600 bytes that another core has read | 0.4 |
+| Executor | About 8 lines of memory on different pages, at 100 ns each with four page walks at once, 1 KB of copies, and 2,500 instructions at 2 a cycle | 0.9 |
+| Hasher | About 50 compressions at 14 ns in 16 lanes, and 7 lines of memory on different pages | 0.9 |
+
+## Results
+
+All figures are from a virtual Xeon of the Ice Lake generation, whose 32 cores ran a load of 50 to 80 in other work. They vary by a quarter.
+
+| µs for a submission, which is also tenths of a core in the night | One thread before | Preparer | Executor | Hasher |
+|---|---|---|---|---|
+| A real validator alone, at 52,000 a second in blocks of about 200, one run each | 6.9 | 1.0 | 2.9 | 2.5 |
+| Its allocations for each submission | 5.1 | 0.24 | 0.50 | 0.74 |
+| `speed 300000000 1000 night`, side by side on a crowded machine, before the prefetches were regrouped | 8.2 | 1.1 | 3.6 | 2.5 |
+| The same by itself on a less crowded one; the stages with the final prefetches, but before ids are forgotten | 4.8 | 1.1 | 2.6 | 2.2 |
+
+So the fullest of the three has about twice the room, and is still 2.5 to 3 times its floor. Most of the remaining allocations are for each block.
+
+## What was tried
+
+**How the hasher gets its leaves.** It could read the live pages, but only under the ledger's lock, which would stop the executor just as long. It could keep its own cells, which is 4.8 GB more.
+Copying costs the executor about a tenth of its time.
+
+**Prefetching in the stage before.** A prefetch fills only its own core's cache, and finding a cell needs the ledger's lock. So it stayed in the executor.
+
+**How to space the prefetches.** We expected one line's prefetches between each two lines' work to be best. But on a virtual machine a prefetch waits for its page walk, and walks overlap only if they
+are close together. These are the executor's medians from one process, which changed the group with each proposal.
+
+| Lines in a group | 2 | 4 | 8 | **16** | 32 | 64 |
+|---|---|---|---|---|---|---|
+| µs for a submission | 2.42 | 2.37 | 2.27 | **2.24** | 2.28 | 2.26 |
+| With the whole leaf of each balance, for the later copy | 2.46 | 2.44 | 2.38 | 2.37 | 2.29 | 2.40 |
+
+**Version 5's slower tagged holds.** An accept reads its hold's labels from a second cell, which nothing prefetched. That one load was 3% of the executor, and is now prefetched. The rest is the format's:
+a hold and its accept each write one more cell of 96 bytes, whose leaf must be hashed.
+
+**A queue of deadlines without a tree** would save about 5% of the executor and most of its remaining allocations. It was not built, since refused groups of lines could then make it grow without bound.
+
+## What it costs
+
+- The three threads together take about as much as the one did, so the gain is room and not processor time.
+- A large proposal wakes two more threads. With one validator and blocks of 200, its wait for execution rose from 2.5 to 3.4 ms. So a proposal of up to 48 KiB that finds the stages idle stays on one thread.
+- A proved read may wait about a millisecond for a tree, and keeps the executor waiting meanwhile.
+- Up to six proposals are under way in decoded form, at about 2 KB for each submission.
+- Names are still fetched from the disk by the executor, since a commit changes which pages must be searched. A submission with a name still allocates.
