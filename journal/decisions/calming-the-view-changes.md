@@ -35,6 +35,16 @@ A leader whose proposals keep coming but lack pieces also has a slower deadline,
 If liars withhold their seals, a certificate needs all 33 honest validators to seal the same proposal. Each of the five sites gets its prepare quorum from one relay. With a third of the relays dead, only (2/3)⁵ of the proposals, or 13%, got a certificate.
 A quorum now also seals the ancestors whose own quorums have not come. The argument for safety is in `crates/consensus/pbft/src/lib.rs`. It costs nothing on a calm network.
 
+## Other faults and protocols
+
+| Run | Result |
+|---|---|
+| 49 validators: the leader is killed; frozen; its region frozen | The slowest transfer takes 348; 513; 775 ms |
+| `raft`, 19 validators: the leader is killed | 408 ms |
+| `pbft` among six schemers | 1 + 0 changes in 5 + 5 s, and then a p99 of 406 |
+| `hotstuff` among six schemers | 3 + 0 lost rounds, and then a p99 of 684 |
+| `panel`, with the leader among six schemers | 2 + 0 changes, and then a p99 of 1,003 under an honest leader at a poor site |
+
 ## Where the bytes go
 
 Of the 140 bytes that a validator receives for each simulated transfer, 32 are spare pieces. No view change added more than 6 in any other cause, over the 5 s around it. Only liars that play pieces back (107) or send junk (21) added more.
