@@ -73,4 +73,6 @@ With all machines noisy, each heir soon called itself slow and named another, se
 ## Left undone
 
 The two known issues on needless view changes end in the protocol's own timeout, and not in a deadline. In one, a panel with five starved members stalls, which a change of view does cure, and the wide view then times out too.
-In the other, lines of 2 Mbit/s fill in the first second, before any validator has found its line full.
+In the other, lines of 2 Mbit/s fill at once, and the view ends after 1.1 s. Both were traced, and no cure was tried.
+
+Two scenarios in `late_machines.rs` lie at their limits, whatever the build. With starved dealers the p99 is 208 to 220 ms over four seeds, against a limit of 210. A starved leader adds 23 to 88 ms, against a limit of 80.
