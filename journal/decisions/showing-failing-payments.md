@@ -14,7 +14,19 @@ In a trial of release 0.8.0, one bank ran dry and had 21 payments refused, and 6
 | Where to serve metrics | The main port | Other banks reach that, and the metrics show balances. |
 | A first burst of failures | `increase` | It gives 0 for a series that appears with the value 21, which is exactly the trial's case. So a series that is new counts whole. Validators start their usual causes at zero. |
 | A balance that cannot be read | Keep the last | It would pass for a safe one. The series goes, and an alert says so. |
-| Who sent a payment | Sum it up, as validators do | That does not answer the question. Each payment gets a line before it is signed, so a crash or a caller that hangs up loses few. Lines are dropped, and counted, if standard error stalls. |
+| Who sent a payment | Sum it up, as validators do | That does not answer the question. Each payment is logged before it is sent, whether or not its caller still waits. Lines are dropped, and counted, if standard error stalls. |
+
+## What it costs
+
+`adapter_speed --rate 10000 --seconds 5 --accounts 40000` gave these microseconds of the adapter's processor time for each payment, in alternating runs on a shared machine. The median wait was 17 to 18.5 ms in all.
+
+| Build | With the log | With `--quiet` |
+|---|---|---|
+| Release, before any of this | | 268, 259, 256 |
+| Release, with metrics and a line for each payment | 310, 308, 302 | 270, 261, 259 |
+| Development, where the payments of a commit share a line | 317, 316, 314 | 304, 307, 301 |
+
+So the metrics cost about 1%. We had guessed 5 µs for a line of the log, and it took 40 to 47. Sharing lines brought that down to 9 to 13. The last design was not timed in a release build, or at 20,000 a second.
 
 ## Faults that other servers have shipped
 
