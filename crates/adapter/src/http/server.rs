@@ -37,6 +37,7 @@ const HEAD_BYTES_MAX: usize = 32 << 10;
 /// A connection that brings no request for this long after it has opened is closed.
 const FIRST_REQUEST_WAIT: Duration = Duration::from_secs(10);
 const IDLE_MAX: Duration = Duration::from_secs(120);
+const IDLE_LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(1);
 /// What a parsed header takes beside its text.
 const HEADER_BYTES: usize = 128;
@@ -67,7 +68,13 @@ impl Server {
     }
 
     /// Serves until the `shutdown` has begun and every open request has its answer. It leaves the adapter `own_files` of its limit.
-    pub async fn serve(self, router: Router, rooms: Rooms, own_files: usize, shutdown: Shutdown) {
+    pub async fn serve(
+        self,
+        router: Router,
+        rooms: Rooms,
+        own_files: impl Fn() -> usize,
+        shutdown: Shutdown,
+    ) {
         let (running, mut ended) = mpsc::channel::<Infallible>(1);
         loop {
             let accepted = tokio::select! {
@@ -87,7 +94,7 @@ impl Server {
             };
             socket.set_nodelay(true).ok();
             let files = files_max();
-            let has_evicted = rooms.make_place(files - own_files.min(files / 4 * 3));
+            let has_evicted = rooms.make_place(files - own_files().min(files / 4 * 3));
             let (connection, wire) = Connection::open(socket, peer.ip(), rooms.admit(Holder::at(peer.ip())));
             let tls = self.certificate.as_ref().map(|its| its.acceptor());
             tokio::spawn(attend(connection, wire, tls, router.clone(), shutdown.clone(), running.clone()));
@@ -190,7 +197,19 @@ async fn converse(
         () = shutdown.begun() => {}
     }
     conversation.as_mut().graceful_shutdown();
-    conversation.await.ok()
+    // HTTP/2 waits for the other end to confirm, and one that is paused must not hold a stop up.
+    let silence = async {
+        shutdown.begun().await;
+        let mut idle_looks = 0;
+        while idle_looks < 2 {
+            sleep(IDLE_LOOK_INTERVAL).await;
+            idle_looks = if connection.is_idle() { idle_looks + 1 } else { 0 };
+        }
+    };
+    tokio::select! {
+        ended = conversation => ended.ok(),
+        () = silence => None,
+    }
 }
 
 fn head_bytes(request: &Request<Incoming>) -> usize {
