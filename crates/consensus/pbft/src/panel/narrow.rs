@@ -128,7 +128,9 @@ impl Replica {
             let is_in = |member: &ValidatorId| *member == self.me || !is_out(*member);
             !is_in(&self.leader()) || panel.iter().filter(is_in).count() < needed
         };
-        let is_ailing = |member| host.is_silent(member) || matches!(host.standing(member), Standing::Slow | Standing::Trailing);
+        let is_ailing = |member| {
+            host.is_silent(member) || matches!(host.standing(member), Standing::Slow | Standing::Trailing)
+        };
         if !self.has_seen_certificate || lacks(&|member| host.is_leaving(member)) {
             Stall::Departure
         } else if lacks(&|member| host.is_leaving(member) || is_ailing(member)) {
