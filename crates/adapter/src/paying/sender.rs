@@ -24,10 +24,12 @@ use super::payments::Conditions;
 use super::strays::Strays;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
+use crate::caller::Caller;
 use crate::database::{self, Readers, decode};
 use crate::monitor::Stage;
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
+use crate::tag::Tag;
 
 const SETTINGS: &str = "PRAGMA synchronous = FULL";
 const TABLES: &str =
@@ -51,6 +53,7 @@ pub struct Sender {
 /// A line whose key has been claimed, and has been found unused during `tenure`.
 struct Order {
     adapter: Arc<Adapter>,
+    caller: &'static str,
     tenure: Arc<Tenure>,
     key: KeyNumber,
     line: Line,
@@ -92,6 +95,7 @@ impl Sender {
         let (mut lines_max, mut marked) = (HashMap::default(), Count::default());
         let queue = database::group_commit("signer", move |orders| {
             let (submissions, groups) = sign_all(orders, &mut lines_max, &mut marked);
+            log_callers(&groups);
             match database.write(|transaction| store(transaction, &submissions, finished.try_iter())) {
                 Ok(number) => {
                     let stored = Arc::new(Stored(number, finish.clone()));
@@ -130,8 +134,8 @@ impl Adapter {
     /// the line is dead or the tenure has ended. The caller then looks its key up again, and knows its own line by the ids in `signings`.
     pub async fn send(
         self: &Arc<Self>,
-        tenure: Arc<Tenure>,
-        key: KeyNumber,
+        caller: &Caller,
+        (tenure, key): (Arc<Tenure>, KeyNumber),
         line: Line,
         &Conditions { mark, not_after, .. }: &Conditions<'_>,
         claims: Vec<Claim>,
@@ -141,6 +145,7 @@ impl Adapter {
         let signed = Arc::new(OnceLock::new());
         let order = Order {
             adapter: self.clone(),
+            caller: caller.name(),
             tenure,
             key,
             line,
@@ -201,6 +206,19 @@ fn sign_all(
         }
     }
     signed
+}
+
+/// A line of the log for each payment would take a sixth of the adapter's processor time, so those of one commit share lines.
+fn log_callers(groups: &[Vec<Order>]) {
+    let mut orders = Vec::from_iter(groups.iter().flatten());
+    orders.sort_by_key(|order| order.caller);
+    let show = |Order { line, .. }: &Order| {
+        format!("{}:{}", line.transfer.from, Tag::key_of(&line.detail).expect("the line has been stamped"))
+    };
+    for its in orders.chunk_by(|a, b| a.caller == b.caller).flat_map(|all| all.chunks(SUBMISSION_LINES_MAX)) {
+        let payments = || Vec::from_iter(its.iter().copied().map(show)).join(" ");
+        tracing::info!(target: "payment", caller = its[0].caller, count = its.len(), payments = payments(), "signed");
+    }
 }
 
 /// Halves the `count` of lines for as long as the device refuses them.

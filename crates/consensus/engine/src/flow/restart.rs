@@ -96,7 +96,7 @@ impl Core {
             returning_since: Some(now),
             early: vec![Default::default(); committee.numbers()],
             evidence,
-            laggards: BTreeMap::new(),
+            laggards: Default::default(),
             backlog: Default::default(),
             timers: Timers::default(),
             leader: None,
