@@ -34,6 +34,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A pace that swung](decisions/a-pace-that-swung.md)
 - [A second path for links that lose packets](decisions/a-second-path.md)
 - [A short genesis](decisions/a-short-genesis.md)
+- [A start applies deltas to a snapshot](decisions/deltas.md)
 - [A stream for the Python client](decisions/a-stream-for-python.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [A thousand validators](decisions/a-thousand-validators.md)
 - [A warm standby](decisions/a-warm-standby.md)
