@@ -35,6 +35,16 @@ A leader whose proposals keep coming but lack pieces also has a slower deadline,
 If liars withhold their seals, a certificate needs all 33 honest validators to seal the same proposal. Each of the five sites gets its prepare quorum from one relay. With a third of the relays dead, only (2/3)⁵ of the proposals, or 13%, got a certificate.
 A quorum now also seals the ancestors whose own quorums have not come. The argument for safety is in `crates/consensus/pbft/src/lib.rs`. It costs nothing on a calm network.
 
+## Other faults and protocols
+
+| Run | Result |
+|---|---|
+| 49 validators: the leader is killed; frozen; its region frozen | The slowest transfer takes 348; 513; 775 ms |
+| `raft`, 19 validators: the leader is killed | 408 ms |
+| `pbft` among six schemers | 1 + 0 changes in 5 + 5 s, and then a p99 of 406 |
+| `hotstuff` among six schemers | 3 + 0 lost rounds, and then a p99 of 684 |
+| `panel`, with the leader among six schemers | 2 + 0 changes, and then a p99 of 1,003 under an honest leader at a poor site |
+
 ## Where the bytes go
 
 Of the 140 bytes that a validator receives for each simulated transfer, 32 are spare pieces. No view change added more than 6 in any other cause, over the 5 s around it. Only liars that play pieces back (107) or send junk (21) added more.
@@ -63,4 +73,6 @@ With all machines noisy, each heir soon called itself slow and named another, se
 ## Left undone
 
 The two known issues on needless view changes end in the protocol's own timeout, and not in a deadline. In one, a panel with five starved members stalls, which a change of view does cure, and the wide view then times out too.
-In the other, lines of 2 Mbit/s fill in the first second, before any validator has found its line full.
+In the other, lines of 2 Mbit/s fill at once, and the view ends after 1.1 s. Both were traced, and no cure was tried.
+
+Two scenarios in `late_machines.rs` lie at their limits, whatever the build. With starved dealers the p99 is 208 to 220 ms over four seeds, against a limit of 210. A starved leader adds 23 to 88 ms, against a limit of 80.
