@@ -155,6 +155,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The backstop](decisions/the-backstop.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
 - [The directory states each bank's history](decisions/the-directory-states-each-banks-history.md)
+- [The fixed cost, and the consensus thread](decisions/the-fixed-cost.md)
 - [The ledger knows the former issuers](decisions/the-ledger-knows-the-former-issuers.md)
 - [The ledger's notes](decisions/the-ledgers-notes.md)
 - [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)
