@@ -68,6 +68,7 @@ With all machines noisy, each heir soon called itself slow and named another, se
 
 - That a stall can be judged when its view ends. After a power cut every member is up again by then, and the network stayed wide for a minute. The best excuse of the whole stall now counts.
 - That only silence excuses members. Five starved ones stalled a panel, and the wide network had a median of over 300 ms where a panel without them did better.
+- That members who are convicted, or say that they do not vote, should earn the wide minute at once. Among 49 with 16 schemers, the p99 from 5 to 10 s was then 1,039 ms. With a new panel that left them out it was 394, then 310 and 299, and the view changed only once in 20 s.
 - That any overload excuses a leader towards a laggard. To the laggard itself every network looks congested, and its complaint may be needed.
 
 ## Left undone

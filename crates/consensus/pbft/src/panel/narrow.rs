@@ -129,7 +129,7 @@ impl Replica {
             !is_in(&self.leader()) || panel.iter().filter(is_in).count() < needed
         };
         let is_ailing = |member| {
-            host.is_silent(member) || matches!(host.standing(member), Standing::Slow | Standing::Trailing)
+            host.is_silent(member) || host.standing(member) >= Standing::Slow
         };
         if !self.has_seen_certificate || lacks(&|member| host.is_leaving(member)) {
             Stall::Departure

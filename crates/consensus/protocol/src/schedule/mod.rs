@@ -153,7 +153,7 @@ impl Reputation {
 pub enum Stall {
     /// They were up, and so was the leader.
     Unexplained,
-    /// They or the leader had fallen silent or behind, or this validator did not see the stall.
+    /// They or the leader had fallen silent, behind or into disgrace, or this validator did not see the stall.
     #[default]
     Silence,
     /// They were [leaving](Host::is_leaving), or this validator has only just started.
