@@ -128,9 +128,7 @@ impl Replica {
             let is_in = |member: &ValidatorId| *member == self.me || !is_out(*member);
             !is_in(&self.leader()) || panel.iter().filter(is_in).count() < needed
         };
-        let is_ailing = |member| {
-            host.is_silent(member) || host.standing(member) >= Standing::Slow
-        };
+        let is_ailing = |member| host.is_silent(member) || host.standing(member) >= Standing::Slow;
         if !self.has_seen_certificate || lacks(&|member| host.is_leaving(member)) {
             Stall::Departure
         } else if lacks(&|member| host.is_leaving(member) || is_ailing(member)) {
