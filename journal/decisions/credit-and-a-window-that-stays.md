@@ -35,17 +35,39 @@ Liars can make batches late, but can cause such a backlog only by real load. A b
 Credit covers only the wait at the door. It is renewed when submissions leave for a batch, so it needs no estimate of the commit time, and the client needs no window of its own.
 The door's test for floods stays for clients that ask for no credit, since they learn only from refusals.
 
+Four real validators 300 ms apart, in a debug build at 20,000 transfers a second, were paused for 3 s. Payments that fell due 3 s after the pause had a median of 711 ms, against 614 before it.
+Release 0.8.0 needed 19 s to be normal. That is one run, and includes the new client.
+
 ## What failed
 
 - **A window from each batch's own rate, which shrank once a batch admitted after the first late one was late too.** That ignores stalls neatly. But under a flood the wait grew as fast as time passed, so the proof took 6 s, and the window had overshot threefold.
 - **A backlog that meant only busy verifiers or late timers.** The ledger was the limit, so the flood went unseen and waits reached 2.8 s. Work is now timed at each stage.
 - **Ten validators of a quarter of a core** were our first test network. Each busy origin was limited by its own sending, so no design could work off a pause within 3 s. Recovery needs over twice the load as capacity, *at each origin*.
 
-## Two faults that the harness found
+## Faults that the harness found
 
 - After a narrow line had widened, the leader dealt half of its peak, and the peak was mostly what it dealt. Its share now doubles while the line is clear. Commits in the first two seconds rose from 27,600 to 54,200.
   Letting all shares grow so made the longest wait at a dip worse, 13.1 s against 11.9.
 - A dealt batch that the leader had missed waited for a later commit, a sweep of 250 ms, and a round trip for its id. It is now sent whole once the leader has proposed much later ones.
+
+- A line counts as full for ten seconds after its last backlog, and light members' batches stayed 0.1 s apart for all that time. That spacing now ends after two.
+- After a pause of all machines, `raft`'s leader resigned before it had read its followers' answers. With round trips of 300 ms, nothing was committed for two further seconds. Its stall timer now leaves out the time in which it did not run.
+
+## Narrow lines are still open
+
+When all uplinks dip to 8 Mbit/s, only the leader that carries the batches finds its line full. The others see it late and replace it. Its successor sends the whole backlog at once, and the same follows, so almost nothing is committed for 3 s.
+Whether waits are normal 3 s after the dip is then a matter of chance under `panel`, `pbft` and `raft`. Most runs miss it, often narrowly. `hotstuff` passed.
+
+We tried stopping intake and dealing at the first sample with unsent bytes, before the line counts as full. Credit makes such a pause free for clients.
+
+| | Without | With |
+|---|---|---|
+| Longest wait when load first fills lines of 2 Mbit/s; changes of view | 3.2 s; 1 | 2.0 s; 4 |
+| Longest wait at a dip from 100 to 1 Mbit/s | 11.9 s | 11.4 s |
+| Runs of the dip to 8 Mbit/s that recovered in time, of six | 0 | 3 |
+
+It ends none of the known issues, and it pauses wide lines at every burst, which we had no time to weigh. So it is left out. [The patch](credit-and-a-pause-for-a-clogged-line.patch) ran with `HOLD=60`.
+The cure is probably that a leader says in its heartbeat that its line is full, and is excused for a bounded time.
 
 ## What it costs
 

@@ -184,6 +184,8 @@ impl Server {
         }
         let Some(wait) = self.wait.as_mut().filter(|wait| now >= wait.resend_at) else { return };
         let interval = resend_interval(host);
+        // The answers to a process that has not run may lie unread, so that time does not count.
+        wait.stalled_at = wait.stalled_at + (now - wait.resend_at).saturating_sub(interval);
         wait.resend_at = now + interval;
         match (&self.role, now >= wait.stalled_at) {
             (Role::Leader { .. }, false) => self.resend_log(host),
