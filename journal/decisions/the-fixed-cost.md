@@ -28,12 +28,28 @@ as they were. Each side says that it rests, so nothing changes towards release 0
 **Three passes were removed.** The consensus thread read every committed submission to find the rare orders, which the ledger now tells it. It decoded a whole proposal if one fate might be junk.
 And at each tick it ranked all peers' strain once for each peer, which was 4% among 49. None of these was timed by itself.
 
+## Results
+
+Each is one run at real-time priority, with no wrong answer. **Only the idle cost has fallen much.** The targets were 1 core idle, 5 at 1,000 a second, and 0.25 for the thread in the night.
+
+| | Before | After |
+|---|---|---|
+| 49 idle: cores in all; wakings a second of each consensus thread | 3.3; 686 | 1.5; 246 |
+| 49 at 1,000 a second: cores in all; p50 / p99 in ms | 17.2; 128 / 169 | 17.2; 142 / 171 |
+| Ten in a night of 62,000 a second: cores of each consensus thread; of each porter | 0.40; 0.04 | 0.36; 0.08 |
+| The same: cores of each validator; p50 / p99 in ms | 1.61; 182 / 207 | 1.56; 180 / 206 |
+
+The higher median at 1,000 a second was not traced. The last validator's own time for ordering was 141 ms in both runs.
+
+When it is not starved, that network makes 72 blocks a second, and its consensus threads spend 36% on signatures and 19% on switching tasks. Our starved profile had hidden both.
+So the next steps are fewer checks of quorums and fewer wakings. In the night, a longer wait between turns than 0.35 ms is the first thing to try.
+
 ## What was not built
 
 - **Resting under a light load too** would save about 40% of the heartbeats there, since the panel's must stay. But followers would then take a second to miss each other, and not 0.35 s. When a site fails with
   its leader, that delays the next leader. It would slow a real outage to lighten a test.
 - **Letting datagrams gather for milliseconds while idle.** A pong would wait too, and its sender cannot be believed about that wait. Neighbours would then seem too far apart to relay for each other.
-- **A higher floor for the pace among many.** A proposal costs each of 49 validators about 3 ms. Half as many would, by arithmetic, still leave two thirds of the cost, and add up to 14 ms to each payment. Strain already slows the pace on a full machine.
+- **A higher floor for the pace among many.** A proposal costs each of 49 validators 3 to 4 ms. Half as many would, by arithmetic, still leave over 10 of the 17 cores, and add up to 14 ms to each payment. Strain already slows the pace on a full machine.
 - **A thread that reads and opens datagrams.** By arithmetic it would take 0.045 cores from the consensus thread in the night, and give it back 0.01 in cache misses. Its own wakings would cost 0.04, and every vote would depend on one more thread.
 - **Checking quorums on the verifiers** would move about 0.04 cores. It is the largest part left after the pieces, but would put a queue on each of a payment's three rounds.
 

@@ -44,12 +44,15 @@ All figures are from a virtual Xeon of the Ice Lake generation, whose 32 cores r
 
 | µs for a submission, which is also tenths of a core in the night | One thread before | Preparer | Executor | Hasher |
 |---|---|---|---|---|
-| A real validator alone, at 52,000 a second in blocks of about 200, one run each | 6.9 | 1.0 | 2.9 | 2.5 |
+| Ten real validators on `wan5.toml` at 62,000 a second, with 2 million accounts and blocks of 700, at real-time priority, one run each | 4.8 | 1.1 | 1.9 | 1.3 |
+| Their allocations for each submission | 4.0 | 0.23 | 0.19 | 0.37 |
+| A real validator alone with 300 million accounts, at 52,000 a second in blocks of about 200, one run each | 6.9 | 1.0 | 2.9 | 2.5 |
 | Its allocations for each submission | 5.1 | 0.24 | 0.50 | 0.74 |
 | `speed 300000000 1000 night`, side by side on a crowded machine, before the prefetches were regrouped | 8.2 | 1.1 | 3.6 | 2.5 |
 | The same by itself on a less crowded one; the stages with the final prefetches, but before ids are forgotten | 4.8 | 1.1 | 2.6 | 2.2 |
 
-So the fullest of the three has about twice the room, and is still 2.5 to 3 times its floor. Most of the remaining allocations are for each block.
+So the fullest of the three has over twice the room, and is still 2 to 3 times its floor. The remaining allocations are for each block, for each 128 submissions, and for the queues of deadlines.
+Among 49 real machines, in one run that carried only 57% of the night, the executor took 0.13 of a core and the hasher 0.10. By proportion that is 0.23 and 0.18 in the whole night.
 
 ## What was tried
 
@@ -75,6 +78,7 @@ a hold and its accept each write one more cell of 96 bytes, whose leaf must be h
 
 - The three threads together take about as much as the one did, so the gain is room and not processor time.
 - A large proposal wakes two more threads. With one validator and blocks of 200, its wait for execution rose from 2.5 to 3.4 ms. So a proposal of up to 48 KiB that finds the stages idle stays on one thread.
+  A lone validator at 105,000 a second, whose blocks hold only 145, therefore still has an executor of 0.48 cores, against 0.60 before. It hands over more as it falls behind.
 - A proved read may wait about a millisecond for a tree, and keeps the executor waiting meanwhile.
 - Up to six proposals are under way in decoded form, at about 2 KB for each submission.
 - Names are still fetched from the disk by the executor, since a commit changes which pages must be searched. A submission with a name still allocates.

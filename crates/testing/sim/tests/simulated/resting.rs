@@ -49,8 +49,10 @@ fn nobody_seems_gone_during_a_rest_or_at_its_end() {
         let (all, everyone) = (live_peers(&cluster, 0), cluster.everyone());
         let lacks_one = |cluster: &Cluster| everyone.iter().any(|&its| live_peers(cluster, its) < all);
         assert!(all >= VALIDATORS - 1 && !cluster.run_until(seconds(1), lacks_one));
-        let payment = cluster.pay(7);
+        let changes = |cluster: &Cluster| cluster.status(0).unwrap().counters.view_changes;
+        let (before, payment) = (changes(&cluster), cluster.pay(7));
         assert!(!cluster.run_until(seconds(2), lacks_one) && cluster.is_final(&payment));
+        assert_eq!(changes(&cluster), before);
     }
 }
 
