@@ -42,7 +42,16 @@ Each is one run at real-time priority, with no wrong answer. **Only the idle cos
 The higher median at 1,000 a second was not traced. The last validator's own time for ordering was 141 ms in both runs.
 
 When it is not starved, that network makes 72 blocks a second, and its consensus threads spend 36% on signatures and 19% on switching tasks. Our starved profile had hidden both.
-So the next steps are fewer checks of quorums and fewer wakings. In the night, a longer wait between turns than 0.35 ms is the first thing to try.
+So the next steps are fewer checks of quorums and fewer wakings.
+
+**A longer wait between busy turns** was then tried by itself, with ten validators in a night of 70,000 a second, one run each.
+
+| From one waking to the next, in ms | 0.35, as before | **0.7, as kept** | 1.2 |
+|---|---|---|---|
+| Cores of each consensus thread; of each validator | 0.36; 1.70 | 0.33; 1.61 | 0.31; 1.58 |
+| p50 / p99 in ms | 181 / 208 | 184 / 210 | 183 / 209 |
+
+We kept the middle one, since among 49 a payment passes more relays, and each adds this wait. It applies only above 8,000 datagrams a second.
 
 ## What was not built
 

@@ -11,7 +11,7 @@ use crate::bucket::Bucket;
 const DATAGRAM_INTERVAL: Duration = Duration::from_micros(125);
 const BURST_DATAGRAMS: u32 = 512;
 /// From one waking to the next. A payment crosses this thread about fifteen times, and waits under half as long at each.
-const WAKE_INTERVAL: Duration = Duration::from_micros(350);
+const WAKE_INTERVAL: Duration = Duration::from_micros(700);
 
 pub(crate) struct Lull {
     bucket: Bucket,
