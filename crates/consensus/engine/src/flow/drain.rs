@@ -30,7 +30,7 @@ impl Core {
 
     pub(super) fn on_draining(&mut self, validator: ValidatorId) {
         if !self.peers[validator].draining {
-            self.peers.note_drain(validator);
+            self.peers.note_drain(self.now, validator);
             self.timers.tick = self.now;
         }
     }

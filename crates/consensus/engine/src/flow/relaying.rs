@@ -29,6 +29,7 @@ impl Core {
             |&its: &ValidatorId| peers.is_live(now, its) && peers[its].pursuit.behind <= PIECE_LIFETIME;
         let live: ValidatorSet =
             self.chain.epochs.current().committee().validators().filter(has_use).collect();
+        let live: ValidatorSet = live.iter().filter(|&its| !peers.is_as_good_as_gone(now, its)).collect();
         let those = |holds: &dyn Fn(ValidatorId) -> bool| live.iter().filter(|&its| holds(its)).collect();
         // Relays that have too much to do vote late and trail a little, which is no reason to leave the work to fewer.
         let is_able = |its| {

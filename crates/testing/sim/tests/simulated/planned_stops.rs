@@ -44,3 +44,15 @@ fn a_whole_network_that_drains_waits_for_no_successor() {
         assert!(cluster.now() - began < millis(600));
     });
 }
+
+/// Both validators of one site drain, and one of them is a busy origin.
+#[test]
+fn a_draining_relay_that_its_circle_cannot_spare_is_left_out_of_the_plans() {
+    let setup = Setup { map: Some(Map::new(wan5())), ..Setup::new("panel", 13) };
+    let Night { cluster, .. } = &mut Night::begin(setup, 10_000);
+    let began = cluster.now();
+    cluster.drain(&[4, 9]);
+    assert!(cluster.now() - began < millis(1200), "it has taken {:?}", cluster.now() - began);
+    let figures = cluster.measure(seconds(1));
+    assert!(figures.committed_per_second() > 5_000);
+}
