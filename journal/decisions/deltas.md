@@ -49,6 +49,9 @@ These are single runs on one full machine, with `wan5.toml`, the night's writes 
 | 13 validators, 2 million accounts, 50,000/s | Four are killed, and started 3 s later | They are ready 2.1 to 2.4 s after their start. |
 | The same | One is, and is then stopped for 12 ms in every 20 | It is ready after 3.1 s, is level after 4.6, and then stays within 22 blocks without fetching. |
 
+On 49 separate machines at the night's full load, 16 validators were killed together in one run. All were ready 1.6 to 3.0 s after their start. The outage itself still cost a p99 of 2.1 s.
+The thread of the chores, which writes snapshots and deltas, took 0.21 of a core.
+
 ## What we did not build
 
 The plan was also to open the links first, to spool the live stream to disk meanwhile, and to let a laggard fetch deltas from its peers. The runs above gave no reason to.
@@ -56,8 +59,6 @@ The plan was also to open the links first, to spool the live stream to disk mean
 - A laggard's executor was the limit, with its thread full, and not its fetching. It gained 300 blocks in a second, even on the first network.
 - Fetched batches have no parity, need no decoding of pieces, and skip the signature checks. So on a narrow line or a slow machine, the live stream costs a laggard more than fetching does.
 - Links that come first would save the 0.3 to 0.5 s of a handshake. But the links go by epochs that the start has yet to read.
-
-Separate machines, whose lines are narrower, may yet show otherwise. Spooling would then save about a second.
 
 One fault did show. A validator may vote once it has what its peers held at its start, and it then took its clients back although it was up to 200 blocks behind. In the simulator, their payments waited 1.1 s.
 It now refuses them until it is within eight blocks. Our first rule estimated the lag from the pace of proposals, which was too low, and left 1.0 s.
