@@ -38,6 +38,22 @@ The door's test for floods stays for clients that ask for no credit, since they 
 Four real validators 300 ms apart, in a debug build at 20,000 transfers a second, were paused for 3 s. Payments that fell due 3 s after the pause had a median of 711 ms, against 614 before it.
 Release 0.8.0 needed 19 s to be normal. That is one run, and includes the new client.
 
+## On 49 machines, among liars
+
+One night with 16 liars served 89% of the writes, at a p99 of 5.3 s that was still rising. That build had credit and the new windows, but not yet the new rules for views and relays.
+Both busy members' streams were out of credit nearly all the time, beside idle cores. Their batches took 0.56 s to be ordered, of which 0.24 to 0.28 s passed before the proposal, and they waited 0.08 s at the door.
+
+No metric says which limit held them. By arithmetic, three fixed ones are all close at such times, and leave little for working off the backlog of each change of view:
+
+| Limit | Size | What it allows, against 42,000 transfers a second for each busy member |
+|---|---|---|
+| The clients' memory, at about 600 bytes for each open transfer | 19 of 24 MiB | About 50,000 a second, at 0.64 s |
+| An origin's unproposed batches: three quarters of its share and its lease | About 3 MB | About 50,000 a second, at 0.28 s |
+| The leader's window, for all members together | 10 MiB | The whole night, until proposals take 0.5 s to commit |
+
+So the next step is to give the clients' memory a part of what the cap has to spare, and to count which limit closes the door.
+The two validators also said `busy` 187 and 54 times a second. That fits a few batches which lost their room at a change of view while they were being checked. Those now go back to the door, though we have not confirmed that they were the cause.
+
 ## What failed
 
 - **A window from each batch's own rate, which shrank once a batch admitted after the first late one was late too.** That ignores stalls neatly. But under a flood the wait grew as fast as time passed, so the proof took 6 s, and the window had overshot threefold.
@@ -75,5 +91,3 @@ The cure is probably that a leader says in its heartbeat that its line is full, 
 - A window remembers its best second for as long as no queue stands. After the machines have become slower, the first burst queues for longer than a second.
 - If only the leader or a weak quorum is overloaded, batches queue for 0.7 s before windows shrink.
 - A leader that delays an origin's batches by more than that can still narrow its window, down to the spare room. The deadline replaces such a leader.
-- The leader's window ends at 10 MiB. At the night's 21 MB a second, commits that take over half a second throttle it whatever the rule.
-- A validator holds 24 MiB for its clients, which is about 36,000 open transfers. That is under a second of a busy member's night, and credit ends there.

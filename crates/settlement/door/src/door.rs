@@ -41,6 +41,12 @@ pub struct StreamId {
     has_credit: bool,
 }
 
+impl StreamId {
+    pub fn has_credit(self) -> bool {
+        self.has_credit
+    }
+}
+
 pub struct Door<T> {
     /// Covers each submission from its arrival until its answer is sent.
     allowance: Arc<Allowance>,

@@ -69,7 +69,14 @@ impl Events {
             DropReason::Busy | DropReason::TimedOut => (Cause::Busy, submit::BUSY),
         };
         let tickets = self.context.pending.take(batch).into_iter().flat_map(|batch| batch.into_tickets());
-        tickets.for_each(|ticket| ticket.refuse(self.context.refusal(cause, detail)));
+        for ticket in tickets {
+            // Room can vanish while a batch is checked, as when a failed view's batches return to the pool.
+            let refused = match cause == Cause::Busy && ticket.stream.has_credit() {
+                true => self.context.door.push(Instant::now(), ticket.stream, vec![ticket]),
+                false => vec![ticket],
+            };
+            refused.into_iter().for_each(|ticket| ticket.refuse(self.context.refusal(cause, detail)));
+        }
     }
 
     fn sweep(&self) {

@@ -282,6 +282,16 @@ async fn a_dropped_batch_is_busy_only_if_no_peer_has_seen_it() {
 }
 
 #[tokio::test]
+async fn what_was_sent_on_credit_is_batched_again_if_the_engine_had_no_room_after_all() {
+    let mut validator = Validator::new();
+    let mut stream = validator.stream_with_headers(&[CREDIT_HEADER]).await;
+    stream.send(&[validator.chain.pay(1, 2, 5)]);
+    let batch = validator.next_batch().await;
+    validator.gateway.dropped(batch.id(), DropReason::Busy, false);
+    assert!(validator.run(stream.answers(1)).await[0].is_ok());
+}
+
+#[tokio::test]
 async fn an_engine_without_room_is_given_nothing() {
     let mut validator = Validator::new();
     let payment = validator.chain.pay(1, 2, 5);
