@@ -9,7 +9,7 @@ from typing import Any
 
 from usage import Figures
 
-# `credit` times a stream, and the next five follow each other. The others lie within `proposal` and `certificate`.
+# `credit` times a stream. The next five follow each other, and the others lie within two of those.
 STAGES = ("credit", "door", "intake", "proposal", "certificate", "receipt", "check", "execute", "fsync")
 SERIAL_THREADS = ("consensus", "preparer", "executor", "hasher", "log")
 # The long tail begins at this share of the machines.
