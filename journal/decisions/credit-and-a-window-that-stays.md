@@ -11,7 +11,7 @@ The plan was one loop: a budget at each origin, passed on as credit, with a fixe
 ## How we judged
 
 `sim/tests/simulated/triggers.rs` runs the real door, engine and client core. Sixteen validators on `wan5.toml` carry 10,000 lines a second, of about 36,000 that their ledgers can execute, and two members send 80%.
-A trigger is applied and removed. All figures below are simulated, under `panel`, with one seed. They are the busy members' p99 in ms, which is 195 when calm, or 631 with round trips of 300 ms.
+A trigger is applied and removed. Apart from narrow lines, all pass under the four protocols, and under `panel` with two further seeds. All figures below are simulated, under `panel`, with one seed. They are the busy members' p99 in ms, which is 195 when calm, or 631 with round trips of 300 ms.
 Every column has credit and the new client, so the differences are the windows' alone.
 
 | Trigger, and when the p99 is taken | The old windows | One window, at the origin | Two, with the leader's fixed until a queue stands | **Two, under the new rule** |
