@@ -19,7 +19,7 @@ use crate::network::{self, PyKey};
 use crate::paying::{self, Unnamed, job};
 use crate::runtime::{OfRuntime, runtime};
 use crate::session::Session;
-use crate::submission::{self, PySubmission, named};
+use crate::submission::{self, Draft, PySubmission, named};
 use crate::{Object, banking, values};
 
 /// Longer timeouts count as this, so that no deadline overflows.
@@ -181,15 +181,15 @@ impl Engine {
             self.meet(action.scope());
         }
         let session = self.session()?;
-        detached(transfers.py(), || session.client.try_sign(terms, &key.key, name, action))
+        detached(transfers.py(), || Draft::new(&session.client, terms, key, name, action))
             .map(PySubmission::from)
     }
 
     /// Sends these very bytes until they have a receipt. They settle at most once, so the call is safe to repeat.
     fn submit(&self, submission: &PySubmission) -> PyResult<Call> {
-        let signed = submission.signed.clone();
-        self.meet(signed.content.scope());
-        self.call(|session| paying::submit(session, signed))
+        let draft = submission.draft().clone();
+        self.meet(draft.content().scope());
+        self.call(|session| paying::submit(session, draft.into_signed()))
     }
 
     /// Pays up to 2,000 lines, or gives an order, exactly once. After any error or crash, make the same call again.
@@ -279,7 +279,7 @@ impl Engine {
         keep: Py<PyAny>,
         terms: Option<&Object>,
     ) -> PyResult<Call> {
-        let signings = each(signings, |one| Ok(one.cast::<PySubmission>()?.get().signed.clone()))?;
+        let signings = each(signings, |one| Ok(one.cast::<PySubmission>()?.get().signed(one.py()).clone()))?;
         let (key, terms, action) = (key.key.clone(), submission::terms(terms)?, action(lines)?);
         Ok(Unnamed { key, terms, action, signings, keep: Arc::new(keep) }.call(self.session()?))
     }

@@ -2,6 +2,7 @@
 //! unless it has opened a device.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -18,13 +19,15 @@ use crate::errors::{detached, file_error};
 #[pyclass(frozen, name = "SecretKey", module = "switchyard")]
 pub struct PyKey {
     pub key: Signer,
-    /// None for a key in a device.
+    /// Both are None for a key in a device.
+    pub in_memory: Option<Arc<SecretKey>>,
     seed: Option<[u8; 32]>,
 }
 
 impl PyKey {
     fn of(seed: [u8; 32]) -> Self {
-        Self { key: SecretKey::from_seed(&seed).into(), seed: Some(seed) }
+        let key = SecretKey::from_seed(&seed);
+        Self { key: key.clone().into(), in_memory: Some(key.into()), seed: Some(seed) }
     }
 }
 
@@ -41,7 +44,9 @@ impl PyKey {
     fn load(py: Python, path: PathBuf) -> PyResult<Self> {
         match KeySource::read(Path::new(""), &path).map_err(file_error)? {
             KeySource::Seed(seed) => Ok(Self::of(seed)),
-            device => Ok(Self { key: detached(py, || Signer::from_source(device))?, seed: None }),
+            device => {
+                Ok(Self { key: detached(py, || Signer::from_source(device))?, in_memory: None, seed: None })
+            }
         }
     }
 

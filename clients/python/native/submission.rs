@@ -1,11 +1,12 @@
 //! Signed submissions, and what they sign.
 
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyRange, PyRangeMethods, PyTuple};
-use switchyard_client::{Job, Keys};
+use switchyard_client::{Client, Error, Job, Keys};
 use switchyard_types::*;
 
 use crate::Object;
@@ -18,25 +19,94 @@ use crate::values::{self, class};
 /// One signature over some lines or an order.
 #[pyclass(frozen, eq, hash, name = "Submission", module = "switchyard")]
 pub struct PySubmission {
-    pub signed: Submission,
+    draft: Draft,
+    signed: PyOnceLock<Submission>,
     content: PyOnceLock<Py<PyAny>>,
 }
 
+/// A submission that may yet lack its signature. Signing is a third of a payment's cost to the interpreter's one thread, so a key
+/// in memory signs only when the bytes are needed, which is mostly on the runtime's threads. It always gives the same bytes.
+#[derive(Clone)]
+pub struct Draft {
+    submission: Submission,
+    signer: Option<(Arc<SecretKey>, NetworkId)>,
+}
+
+impl Draft {
+    /// As [`Client::try_sign`].
+    pub fn new(
+        client: &Client,
+        terms: Terms,
+        key: &PyKey,
+        name: Option<Name>,
+        action: Action,
+    ) -> Result<Self, Error> {
+        let Some(secret) = &key.in_memory else {
+            return Ok(Self { submission: client.try_sign(terms, &key.key, name, action)?, signer: None });
+        };
+        let submission = client.try_sign(terms, &SignsLater(secret.public_key()), name, action)?;
+        Ok(Self { submission, signer: Some((secret.clone(), *client.network_id())) })
+    }
+
+    pub fn content(&self) -> &Content {
+        &self.submission.content
+    }
+
+    pub fn into_signed(self) -> Submission {
+        match self.signer {
+            Some((key, network)) => Submission::sign(&network, &key, self.submission.content),
+            None => self.submission,
+        }
+    }
+}
+
+/// Leaves the signature blank.
+struct SignsLater(PublicKey);
+
+impl Keys for SignsLater {
+    fn key_of(&self, _: Scope) -> Option<PublicKey> {
+        Some(self.0)
+    }
+
+    fn sign_content(&self, _: &NetworkId, content: Content) -> Result<Submission, Error> {
+        Ok(Submission { key: self.0, signature: Signature([0; 64]), content })
+    }
+}
+
+impl PySubmission {
+    pub fn draft(&self) -> &Draft {
+        &self.draft
+    }
+
+    pub fn signed(&self, py: Python) -> &Submission {
+        match self.draft.signer {
+            Some(_) => self.signed.get_or_init(py, || self.draft.clone().into_signed()),
+            None => &self.draft.submission,
+        }
+    }
+}
+
+impl From<Draft> for PySubmission {
+    fn from(draft: Draft) -> Self {
+        Self { draft, signed: PyOnceLock::new(), content: PyOnceLock::new() }
+    }
+}
+
 impl From<Submission> for PySubmission {
-    fn from(signed: Submission) -> Self {
-        Self { signed, content: PyOnceLock::new() }
+    fn from(submission: Submission) -> Self {
+        Draft { submission, signer: None }.into()
     }
 }
 
 impl PartialEq for PySubmission {
     fn eq(&self, other: &Self) -> bool {
-        self.signed == other.signed
+        Python::attach(|py| self.signed(py) == other.signed(py))
     }
 }
 
 impl Hash for PySubmission {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.signed.signature.0.hash(state);
+        self.draft.content().id.0.hash(state);
     }
 }
 
@@ -72,23 +142,23 @@ impl PySubmission {
         Err(PyErr::from_value(class!(encoded.py(), ProofError).call1((problem,))?))
     }
 
-    fn encode(&self) -> Vec<u8> {
-        encode(&self.signed)
+    fn encode(&self, py: Python) -> Vec<u8> {
+        encode(self.signed(py))
     }
 
     #[getter]
     fn key(&self) -> [u8; 32] {
-        self.signed.key.0
+        self.draft.submission.key.0
     }
 
     #[getter]
-    fn signature(&self) -> [u8; 64] {
-        self.signed.signature.0
+    fn signature(&self, py: Python) -> [u8; 64] {
+        self.signed(py).signature.0
     }
 
     #[getter]
     fn content(&self, py: Python) -> PyResult<&Py<PyAny>> {
-        self.content.get_or_try_init(py, || content_object(py, &self.signed.content).map(Bound::unbind))
+        self.content.get_or_try_init(py, || content_object(py, self.draft.content()).map(Bound::unbind))
     }
 
     fn __repr__(&self, py: Python) -> PyResult<String> {
@@ -96,7 +166,7 @@ impl PySubmission {
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Object<'py>, (Vec<u8>,))> {
-        Ok((py.get_type::<Self>().getattr("decode")?, (self.encode(),)))
+        Ok((py.get_type::<Self>().getattr("decode")?, (self.encode(py),)))
     }
 }
 

@@ -17,6 +17,9 @@ const RELAPSE_MEMORY: Duration = Duration::from_secs(60);
 const PROBES_NEEDED: u32 = 4;
 /// A validator that refuses everything gets only this much at a time.
 const WINDOW_BYTES_MIN: usize = 16 << 10;
+/// Release 0.8.0 finds its room only by being offered more than it takes, and evenly. So a window also widens with time, which
+/// is then the rate at which a full validator must refuse.
+const WIDENING_BYTES_PER_SECOND: f64 = 3e6;
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
@@ -30,6 +33,7 @@ pub(crate) struct Peer {
     pub stream: Stream,
     /// After `busy`, no more may be unanswered than the validator has shown room for. It doubles with each round of receipts.
     window_bytes: Option<usize>,
+    full_at: Duration,
     /// It gets nothing before then.
     pub rests_until: Duration,
     /// How often in a row it has failed, and when it last did.
@@ -64,9 +68,15 @@ impl Peer {
     }
 
     pub fn has_room(&self, now: Duration) -> bool {
+        let widening = match self.failures.0 {
+            0 => (now.saturating_sub(self.full_at).as_secs_f64() * WIDENING_BYTES_PER_SECOND) as usize,
+            _ => 0,
+        };
         now >= self.rests_until
             && self.stream.has_credit()
-            && self.window_bytes.is_none_or(|window| self.stream.unanswered_bytes < window)
+            && self
+                .window_bytes
+                .is_none_or(|window| self.stream.unanswered_bytes.saturating_sub(widening) < window)
     }
 
     pub fn has_receipt_since(&self, time: Duration) -> bool {
@@ -94,7 +104,7 @@ impl Peer {
     /// It has no room for more than it holds.
     pub fn record_full(&mut self, now: Duration) {
         self.window_bytes = Some(self.stream.unanswered_bytes.max(WINDOW_BYTES_MIN));
-        self.rests_until = self.rests_until.max(now + PAUSE_MIN);
+        (self.full_at, self.rests_until) = (now, self.rests_until.max(now + PAUSE_MIN));
     }
 
     /// It has failed what was sent at `sent_at`. All that was under way counts as one failure, and only the first returns true.
