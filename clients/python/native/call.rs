@@ -11,18 +11,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use parking_lot::{Condvar, Mutex};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use tokio::task::AbortHandle;
+use tokio::runtime::Runtime;
 
 use crate::Object;
 use crate::runtime::{OfRuntime, runtime};
 
 /// Python runs its signal handlers only when it is asked to.
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// So many calls of an event loop start together at most.
+const STARTS_MAX: usize = 128;
 
 /// An answer that is yet to be turned into a Python object or an exception.
 pub type Answer = Box<dyn for<'py> FnOnce(Python<'py>) -> PyResult<Object<'py>> + Send>;
@@ -54,17 +57,21 @@ impl Call {
         Self { work: Mutex::new(Some(work.boxed())), task: Mutex::default(), slot: Arc::default() }
     }
 
-    fn spawn(&self, done: impl FnOnce() + Send + 'static) -> PyResult<()> {
-        let (runtime, slot) = (runtime()?, self.slot.clone());
+    /// It is for the runtime to spawn.
+    fn task(
+        &self,
+        done: impl FnOnce() + Send + 'static,
+    ) -> PyResult<impl Future<Output = ()> + Send + 'static> {
+        let slot = self.slot.clone();
         let work = self.work.lock().take().ok_or_else(|| PyRuntimeError::new_err("the call has started"))?;
-        let task = runtime.spawn(async move {
+        let (task, handle) = abortable(async move {
             let answer = AssertUnwindSafe(work).catch_unwind().await.unwrap_or_else(|_| panicked());
             *slot.answer.lock() = Some(answer);
             slot.filled.notify_one();
             done();
         });
-        *self.task.lock() = Some(OfRuntime::new(task.abort_handle()));
-        Ok(())
+        *self.task.lock() = Some(OfRuntime::new(handle));
+        Ok(task.map(drop))
     }
 
     fn is_answered_within(&self, time: Duration) -> bool {
@@ -78,17 +85,24 @@ impl Call {
 impl Call {
     /// Starts it, and blocks until it has a result or a signal handler raises.
     fn wait(&self, py: Python) -> PyResult<()> {
-        self.spawn(|| ())?;
+        runtime()?.spawn(self.task(|| ())?);
         while !py.detach(|| self.is_answered_within(SIGNAL_POLL_INTERVAL)) {
             py.check_signals().inspect_err(|_| self.cancel())?;
         }
         Ok(())
     }
 
-    /// Starts it. Once it has a result, `token` comes out of the mailbox.
-    fn start(&self, mailbox: &Mailbox, token: Py<PyAny>) -> PyResult<()> {
-        let post = mailbox.0.clone();
-        self.spawn(move || post.deliver(token))
+    /// Once it has a result, `token` comes out of the mailbox. If this returns true, the loop must soon [flush](Mailbox::flush) that.
+    fn start(&self, mailbox: &Mailbox, token: Py<PyAny>) -> PyResult<bool> {
+        let (runtime, post) = (runtime()?, mailbox.post.clone());
+        let task = self.task(move || post.deliver(token))?.boxed();
+        let mut starts = mailbox.starts.lock();
+        starts.push(task);
+        let is_first = starts.len() == 1;
+        if starts.len() >= STARTS_MAX {
+            spawn_all(runtime, std::mem::take(&mut starts));
+        }
+        Ok(is_first)
     }
 
     fn cancel(&self) {
@@ -101,6 +115,11 @@ impl Call {
         let answer = self.slot.answer.lock().take();
         answer.ok_or_else(|| PyRuntimeError::new_err("the call has no result"))?(py)
     }
+}
+
+/// Waking a thread of the runtime takes the interpreter as long as all the rest of a call's start, so one wake-up serves all.
+fn spawn_all(runtime: &Runtime, tasks: Vec<BoxFuture<'static, ()>>) {
+    runtime.spawn(async { tasks.into_iter().for_each(|task| drop(tokio::spawn(task))) });
 }
 
 fn panicked() -> Answer {
@@ -117,7 +136,11 @@ pub fn panicking_call() -> Call {
 
 /// Tells one event loop which of its calls have ended. All that end before the loop looks share one wake-up.
 #[pyclass(frozen, module = "switchyard._native")]
-pub struct Mailbox(Arc<Post>);
+pub struct Mailbox {
+    post: Arc<Post>,
+    /// The calls that the loop has made in this turn.
+    starts: Mutex<Vec<BoxFuture<'static, ()>>>,
+}
 
 struct Post {
     tokens: Mutex<Vec<Py<PyAny>>>,
@@ -144,19 +167,27 @@ impl Mailbox {
         let (sender, receiver) = UnixStream::pair()?;
         sender.set_nonblocking(true)?;
         receiver.set_nonblocking(true)?;
-        Ok(Self(Arc::new(Post { tokens: Mutex::default(), sender, receiver })))
+        Ok(Self {
+            post: Arc::new(Post { tokens: Mutex::default(), sender, receiver }),
+            starts: Mutex::default(),
+        })
+    }
+
+    /// Starts the calls that wait for it.
+    fn flush(&self) -> PyResult<()> {
+        runtime().map(|runtime| spawn_all(runtime, std::mem::take(&mut self.starts.lock())))
     }
 
     /// It is readable whenever tokens wait.
     fn fileno(&self) -> RawFd {
-        self.0.receiver.as_raw_fd()
+        self.post.receiver.as_raw_fd()
     }
 
     fn take(&self) -> PyResult<Vec<Py<PyAny>>> {
         // A forked process shares the socket, and must not take its parent's wake-ups.
         runtime()?;
         // Reading first means that a token which comes in between leaves a spare wake-up, and never lacks one.
-        let _ = (&self.0.receiver).read(&mut [0; 64]);
-        Ok(std::mem::take(&mut self.0.tokens.lock()))
+        let _ = (&self.post.receiver).read(&mut [0; 64]);
+        Ok(std::mem::take(&mut self.post.tokens.lock()))
     }
 }

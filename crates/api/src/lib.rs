@@ -8,7 +8,7 @@ mod testimony;
 
 tonic::include_proto!("switchyard.v1");
 
-pub use refusal::{ID_STILL_OPEN, ask_by};
+pub use refusal::{AWAITS_CLOCKS, ID_STILL_OPEN, ask_by};
 pub use short::{Lengthener, Shortener};
 pub use testimony::Witness;
 pub use validator_client::ValidatorClient;

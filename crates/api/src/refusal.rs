@@ -10,6 +10,8 @@ use crate::{Cause, Refusal};
 
 const TRAILER: &str = "switchyard-refusal-bin";
 
+/// The detail of the one `busy` that concerns the submission, and not the validator's room.
+pub const AWAITS_CLOCKS: &str = "holds, accepts and joins wait, since too few validators' clocks agree";
 /// Ends the detail of [`ask_by`] while the asker's own submission under that id is still possible.
 pub const ID_STILL_OPEN: &str =
     ". If this account has signed a submission under that id too, that one can still settle";

@@ -30,7 +30,7 @@ use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
 use crate::standing::Standing;
-use crate::streams::Streams;
+use crate::streams::{Streams, Use};
 use crate::submit::Unsent;
 use crate::{Confirmation, Error, Network, channel};
 
@@ -144,9 +144,12 @@ impl Client {
             direct_links: plain_links.past_observers(),
             links: plain_links,
             bulk_links: Links::new(bulk_channels.clone(), &network),
-            streams: Streams::new(channels, only.is_none(), healths.clone()),
-            // Pulses would pass for a long message that is still arriving.
-            bulk_streams: Streams::new(bulk_channels, false, healths),
+            streams: Streams::new(
+                channels,
+                only.map_or(Use::Payments, |_| Use::BoundPayments),
+                healths.clone(),
+            ),
+            bulk_streams: Streams::new(bulk_channels, Use::Files, healths),
             chain,
             home: committee.in_turn(rand::random()),
             standing: Standing::default(),

@@ -1,5 +1,6 @@
 //! The open submissions, from their start to their end, and the one timer.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
@@ -243,8 +244,8 @@ impl<T, A> Dispatcher<T, A> {
     }
 
     pub(crate) fn route(&mut self, now: Duration, key: RouteKey) -> &mut Route {
-        if !self.routes.contains_key(&key) {
-            self.routes.insert(key, Route::new(key.home, now));
+        if let Entry::Vacant(place) = self.routes.entry(key) {
+            place.insert(Route::new(key.home, now));
             self.steer(now, key, None);
         }
         self.routes.get_mut(&key).expect("it has just been made")

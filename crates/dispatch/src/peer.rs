@@ -16,7 +16,7 @@ const RELAPSE_MEMORY: Duration = Duration::from_secs(60);
 /// A validator that is rid of its load soon answers one probe, so it takes several in a row.
 const PROBES_NEEDED: u32 = 4;
 /// A validator that refuses everything gets only this much at a time.
-const WINDOW_BYTES_MIN: usize = 16 << 10;
+const WINDOW_BYTES_MIN: usize = 4 << 10;
 /// Release 0.8.0 finds its room only by being offered more than it takes, and evenly. So a window also widens with time, which
 /// is then the rate at which a full validator must refuse.
 const WIDENING_BYTES_PER_SECOND: f64 = 3e6;

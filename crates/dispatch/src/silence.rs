@@ -57,11 +57,11 @@ impl<T, A> Dispatcher<T, A> {
         }
         let needs_pulse = stream.round_trip.is_none();
         peer.alarms = Alarms { count: ALARMS_MAX.min(alarms + 1), last_at: now, quiet_since };
-        let others = self.to_call(validator);
+        let others = self.whom_to_call(validator);
         self.effects.push_back(Effect::Call { silent: validator, others, needs_pulse, within: 2 * allowed });
     }
 
-    fn to_call(&mut self, silent: ValidatorId) -> Vec<ValidatorId> {
+    fn whom_to_call(&mut self, silent: ValidatorId) -> Vec<ValidatorId> {
         let others = self.committee.validators().filter(|other| *other != silent);
         let (sound, suspects): (Vec<_>, _) = others.partition(|other| self.is_sound(*other));
         // After an outage all others may still be suspects, since only a preferred validator is probed.

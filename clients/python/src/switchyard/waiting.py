@@ -27,7 +27,9 @@ def block_on(call: Call[T]) -> T:
 async def wait_for(call: Call[T]) -> T:
     loop = asyncio.get_running_loop()
     ended: asyncio.Future[None] = loop.create_future()
-    call.start(_MAILBOXES.get(loop) or _open_mailbox(loop), ended)
+    mailbox = _MAILBOXES.get(loop) or _open_mailbox(loop)
+    if call.start(mailbox, ended):
+        loop.call_soon(mailbox.flush)
     try:
         await ended
     except BaseException:

@@ -43,10 +43,20 @@ struct Tag {
     generation: Option<GenerationMark>,
 }
 
+/// What a client's streams are for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Use {
+    /// Single payments that fail over. A stream is left if it floods.
+    Payments,
+    /// Those of a client that is bound to one validator.
+    BoundPayments,
+    /// Pulses would pass for a long message that is still arriving. Credit needs them, so these have a fixed window.
+    Files,
+}
+
 pub(crate) struct Streams {
     channels: Arc<Channels>,
-    /// Whether they have pulses, and are left for their conduct. Others carry long messages, or lead to a chosen validator.
-    is_watched: bool,
+    used_for: Use,
     /// Those of the races, which have no pulses, and would take far longer to find a silence.
     healths: [Arc<Health>; 2],
     /// The dispatcher's times count from then.
@@ -80,7 +90,7 @@ pub(crate) struct Ticket {
 }
 
 impl Streams {
-    pub fn new(channels: Arc<Channels>, is_watched: bool, healths: [Arc<Health>; 2]) -> Arc<Self> {
+    pub fn new(channels: Arc<Channels>, used_for: Use, healths: [Arc<Health>; 2]) -> Arc<Self> {
         let state = State {
             dispatcher: Dispatcher::new(channels.committee(), rand::random()),
             running: BTreeMap::new(),
@@ -89,7 +99,7 @@ impl Streams {
             timer: None,
             is_closed: false,
         };
-        Arc::new(Self { channels, is_watched, healths, began: Instant::now(), state: state.into() })
+        Arc::new(Self { channels, used_for, healths, began: Instant::now(), state: state.into() })
     }
 
     /// Requests for one validator reach it in the order of these calls.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::Stream;
 use switchyard_api::{
-    Answers, CREDIT_HEADER, Cause, Lengthener, PULSES_HEADER, SHORT_INCLUSIONS_HEADER,
+    AWAITS_CLOCKS, Answers, CREDIT_HEADER, Cause, Lengthener, PULSES_HEADER, SHORT_INCLUSIONS_HEADER,
     STREAM_FINALITIES_KEPT, Submissions, answer,
 };
 use switchyard_dispatch::{Signs, Verdict};
@@ -16,7 +16,7 @@ use switchyard_types::{PathMemo, Submission, ValidatorId};
 use tokio::time::Instant;
 use tonic::Request;
 
-use super::{Answer, Streams};
+use super::{Answer, Streams, Use};
 use crate::Confirmation;
 use crate::chain::Sealed;
 use crate::setback::{Setback, decode};
@@ -42,10 +42,8 @@ impl Streams {
         requests: impl Stream<Item = Submissions> + Send + 'static,
     ) -> Result<Infallible, Setback> {
         let mut request = Request::new(requests);
-        for header in [SHORT_INCLUSIONS_HEADER, CREDIT_HEADER]
-            .into_iter()
-            .chain(self.is_watched.then_some(PULSES_HEADER))
-        {
+        let credit = [CREDIT_HEADER, PULSES_HEADER].into_iter().filter(|_| self.used_for != Use::Files);
+        for header in credit.chain([SHORT_INCLUSIONS_HEADER]) {
             request.metadata_mut().insert(header, 1.into());
         }
         let api = self.channels.api(validator);
@@ -61,7 +59,7 @@ impl Streams {
             // An honest validator grants credit at most once for each submission that it takes in.
             let is_grant = reply.credit > 0 && granted < carried;
             granted += u64::from(is_grant && reply.answers.is_empty());
-            if reply.answers.is_empty() && !is_grant && self.is_watched {
+            if reply.answers.is_empty() && !is_grant && self.used_for == Use::Payments {
                 idle_until = idle_until.max(Instant::now()) + IDLE_MESSAGE_GAP_MIN;
                 if idle_until > Instant::now() + IDLE_BURST_MAX {
                     return Err(Setback::lie("it floods its stream"));
@@ -135,6 +133,7 @@ fn verdict_on(answer: &Answer) -> Result<Verdict, Setback> {
         Ok(receipt) if receipt.sealed.is_before_checkpoint => Verdict::Disputed,
         Ok(_) => Verdict::Receipt,
         Err(lie @ Setback::Lie { .. }) => return Err(lie.clone()),
+        Err(Setback::Refused { cause: Cause::Busy, detail }) if detail == AWAITS_CLOCKS => Verdict::Later,
         Err(setback) => match setback.cause() {
             Some(Cause::Busy) => Verdict::Busy,
             Some(

@@ -34,6 +34,8 @@ pub enum Conduct {
     /// Breaks its streams.
     Down,
     Refuses(Cause),
+    /// Treats a payment of nothing as a hold that must wait for the clocks.
+    AwaitsClocks,
     /// Has the submission ordered, and says that it was refused.
     SettlesAndRefuses(Cause),
     /// Changes an outcome, a balance or a block, and keeps the true proof.
@@ -261,6 +263,9 @@ impl Fake {
             Conduct::AnswersOnce if number > 0 => return None,
             Conduct::Down | Conduct::Distant => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
+            Conduct::AwaitsClocks if submission.content.lines().all(|line| line.transfer.amount == 0) => {
+                Err(Cause::Busy)
+            }
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
             Conduct::Replays | Conduct::ReplaysOnce => Ok(chain.receipt(Height(1))),
@@ -283,7 +288,10 @@ impl Fake {
                     )),
                 )
             }
-            Err(cause) => (Vec::new(), answer::Result::Refusal(Refusal::new(cause, 0, "so I say"))),
+            Err(cause) => {
+                let detail = if conduct == Conduct::AwaitsClocks { AWAITS_CLOCKS } else { "so I say" };
+                (Vec::new(), answer::Result::Refusal(Refusal::new(cause, 0, detail)))
+            }
         };
         let copies = if conduct == Conduct::Floods { 1000 } else { 1 };
         let answers = vec![Answer { number, result: Some(result) }; copies];

@@ -251,6 +251,21 @@ async fn new_submissions_wait_behind_many_that_the_network_turned_away_but_not_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn holds_that_wait_for_the_clocks_hold_up_no_transfer() {
+    tick_while_idle();
+    let net = Fakes::start(&[AwaitsClocks; VALIDATORS]);
+    let hold = net.payment(0, None);
+    let transfer = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        net.hasty().submit(&net.payment(1, None), None).await
+    };
+    tokio::select! {
+        _ = join_all((0..2_000).map(|_| net.client.submit(&hold, None))) => panic!("nobody takes these"),
+        paid = transfer => assert_eq!(paid.unwrap().validator, ValidatorId(0)),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_part_that_waits_for_those_before_ends_at_its_timeout() {
     tick_while_idle();
     let net = Fakes::start(&[Frozen; VALIDATORS]);

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
-use switchyard_api::Cause;
+use switchyard_api::{AWAITS_CLOCKS, Cause};
 use switchyard_door::{Cut, Queued, ROOM_POLL_INTERVAL};
 use switchyard_engine::{ClockNeeds, Input};
 use switchyard_parallel::{Turn, Turns};
@@ -18,7 +18,7 @@ use switchyard_types::*;
 
 use super::junk::are_suspect;
 use super::ticket::Ticket;
-use super::{AWAITS_CLOCKS, BEHIND, BUSY, Junk};
+use super::{BEHIND, BUSY, Junk};
 use crate::Stage;
 use crate::context::Context;
 

@@ -21,7 +21,6 @@ pub use ticket::Ticket;
 pub use waiting::Waiting;
 
 pub const BUSY: &str = "too much is waiting at this validator";
-pub const AWAITS_CLOCKS: &str = "holds, accepts and joins wait, since too few validators' clocks agree";
 pub const BEHIND: &str = "this validator is recovering or catching up";
 pub const HISTORY_UNKNOWN: &str =
     "an earlier version may have used the name, and the members have not imported the old names yet";
