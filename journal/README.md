@@ -34,6 +34,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A pace that swung](decisions/a-pace-that-swung.md)
 - [A second path for links that lose packets](decisions/a-second-path.md)
 - [A short genesis](decisions/a-short-genesis.md)
+- [A start applies deltas to a snapshot](decisions/deltas.md)
 - [A stream for the Python client](decisions/a-stream-for-python.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [A thousand validators](decisions/a-thousand-validators.md)
 - [A warm standby](decisions/a-warm-standby.md)
@@ -91,6 +92,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Making random runs find rare forks](decisions/finding-rare-forks.md)
 - [Members take turns to stop by the common clock](decisions/turns-to-stop.md)
 - [Members' records and a leaver's accounts](decisions/members-and-their-records.md)
+- [Messages that move no money](decisions/messages-that-move-no-money.md)
 - [Named payments expire together](decisions/named-payments-expire-together.md)
 - [Names on a cold cache](decisions/names-on-a-cold-cache.md)
 - [Names that count lines](decisions/names-that-count-lines.md)
@@ -153,6 +155,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The backstop](decisions/the-backstop.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
 - [The directory states each bank's history](decisions/the-directory-states-each-banks-history.md)
+- [The fixed cost, and the consensus thread](decisions/the-fixed-cost.md)
 - [The ledger knows the former issuers](decisions/the-ledger-knows-the-former-issuers.md)
 - [The ledger's notes](decisions/the-ledgers-notes.md)
 - [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)

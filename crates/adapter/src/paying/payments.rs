@@ -128,10 +128,9 @@ impl Adapter {
                 Unavailable,
                 "the request's connection was closed before it was signed"
             );
-            let Transfer { from, to, .. } = line.transfer;
-            tracing::info!(target: "payment", caller = caller.name(), %key, from = from.0, to = to.0, "signing");
-            if let Some(Included { booked, receipt }) =
-                self.send(tenure, signing_key, line.clone(), &conditions, claims, &mut signings).await?
+            if let Some(Included { booked, receipt }) = self
+                .send(caller, (tenure, signing_key), line.clone(), &conditions, claims, &mut signings)
+                .await?
             {
                 if booked.outcome == Outcome::Paused {
                     let cause = Box::pin(self.client.explain_pause(line.as_ref())).await;
