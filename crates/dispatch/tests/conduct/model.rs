@@ -208,7 +208,7 @@ impl Model {
             Conduct::Echoes => self.committed.contains_key(tag),
             _ => *due <= now && !self.is_stalled,
         };
-        let committed = Vec::from_iter(std::iter::from_fn(|| state.ordered.pop_front_if(&has_committed)));
+        let committed = Vec::from_iter(std::iter::from_fn(|| state.ordered.pop_front_if(has_committed)));
         for (number, tag, _) in committed {
             self.committed.insert(tag, now);
             answer(number, Verdict::Receipt);
