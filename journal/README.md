@@ -18,6 +18,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 ## Decisions
 
 - [A client refuses rival chains](decisions/a-client-refuses-rival-chains.md)
+- [A client with state for each stream](decisions/a-client-with-state-for-each-stream.md)
 - [A far switch on an idle chain](decisions/a-far-switch.md)
 - [A feed for one account](decisions/a-feed-for-one-account.md)
 - [A feed needs no lease](decisions/a-feed-needs-no-lease.md)
