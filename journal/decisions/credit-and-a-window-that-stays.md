@@ -38,7 +38,9 @@ The door's test for floods stays for clients that ask for no credit, since they 
 Four real validators 300 ms apart, in a debug build at 20,000 transfers a second, were paused for 3 s. Payments that fell due 3 s after the pause had a median of 711 ms, against 614 before it.
 Release 0.8.0 needed 19 s to be normal. That is one run, and includes the new client.
 
-## On 49 machines, among liars
+## On 49 machines
+
+One calm night had a p99 of 266 ms, with every read served. That build also had the new client and the three stages of execution.
 
 One night with 16 liars served 89% of the writes, at a p99 of 5.3 s that was still rising. That build had credit and the new windows, but not yet the new rules for views and relays.
 Both busy members' streams were out of credit nearly all the time, beside idle cores. Their batches took 0.56 s to be ordered, of which 0.24 to 0.28 s passed before the proposal, and they waited 0.08 s at the door.
@@ -53,6 +55,9 @@ No metric says which limit held them. By arithmetic, three fixed ones are all cl
 
 So the next step is to give the clients' memory a part of what the cap has to spare, and to count which limit closes the door.
 The two validators also said `busy` 187 and 54 times a second. That fits a few batches which lost their room at a change of view while they were being checked. Those now go back to the door, though we have not confirmed that they were the cause.
+
+In one night in which 16 were killed and restarted, the p99 was 2.1 s, and stayed that high for over 13 s after their return. One validator with a busy member's load was out of credit for 29% of the time, though its batches took only 0.28 s.
+Memory does not explain that. We suspect the pool's room for a stand-in, which must earn its lease while the old origins keep theirs for a minute. That was not traced.
 
 ## What failed
 
