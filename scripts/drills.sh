@@ -16,7 +16,7 @@ lies=(equivocate silent mute shy censor slow tardy usurp withhold-from-followers
     flood-future flood-hashes flood-bytes hoard deaf boast nearby mislead cheat-clients
     pad+censor-all+junk+late+rejoin slow+junk+rekey two-faced+usurp+withhold-from-leader shy+parrot+rejoin scheme)
 # These need a network that is large enough for relays and panels.
-neighbourly_lies=(dead-relay fickle-relay forging-relay echo beg short-deal misdeal false-plan
+neighbourly_lies=(dead-relay fickle-relay selective-relay late-relay+trickling-relay forging-relay echo beg short-deal misdeal false-plan
     withhold-prepares gerrymander)
 mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers
 mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute

@@ -151,6 +151,7 @@ impl<R: Interposer> Consensus<'_, R> {
         match output {
             Output::Send { to, lane, frame } => self.interposer.send(&mut self.transport, to, lane, &frame),
             Output::Deal(deal) => self.interposer.deal(&mut self.transport, &deal),
+            Output::Code(job) => self.workers.code(job),
             Output::Check { job, batches } => self.workers.check(job, batches),
             Output::Ledger(job) => self.workers.run(job),
             Output::Write { records, ticket } => {

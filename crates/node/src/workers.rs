@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_engine::wire::{Lane, Request};
-use switchyard_engine::{Input, LedgerJob};
+use switchyard_engine::{CodeJob, Input, LedgerJob};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, Reader, Served, Writer};
 use switchyard_types::*;
 
@@ -43,6 +43,7 @@ enum Write {
 
 pub struct Workers {
     checks: Sender<Job<Check>>,
+    coder: Sender<Box<CodeJob>>,
     ledger: Pipeline,
     log: Sender<Job<Write>>,
     history: Sender<(ValidatorId, Request)>,
@@ -90,6 +91,7 @@ impl Workers {
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
             ledger: Pipeline::start(&worker, executor, reader.clone(), memory.clone(), chores.clone())?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
+            coder: worker.spawn("coder", |worker, jobs| worker.code(jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
             chores,
             replies,
@@ -102,6 +104,10 @@ impl Workers {
 
     pub fn check(&self, job: u64, batches: Vec<Batch>) {
         self.checks.send((Instant::now(), (job, batches))).ok();
+    }
+
+    pub fn code(&self, job: Box<CodeJob>) {
+        self.coder.send(job).ok();
     }
 
     pub fn run(&self, job: LedgerJob) {
@@ -156,7 +162,7 @@ impl Workers {
 
     /// Lets the threads finish what they were given. Returns whether they did so within `patience`.
     pub fn stop(self, patience: Duration) -> bool {
-        drop((self.checks, self.ledger, self.log, self.history, self.chores));
+        drop((self.checks, self.coder, self.ledger, self.log, self.history, self.chores));
         self.running.recv_timeout(patience) == Err(RecvTimeoutError::Disconnected)
     }
 }
@@ -241,6 +247,11 @@ impl Worker {
             backlog_bytes.fetch_sub(bytes, Relaxed);
             allocations.publish();
         }
+        Ok(())
+    }
+
+    fn code(&self, jobs: Receiver<Box<CodeJob>>) -> Result<(), NodeError> {
+        jobs.into_iter().for_each(|job| self.mailbox.post(Letter::Input(job.run())));
         Ok(())
     }
 

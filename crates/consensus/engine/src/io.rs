@@ -8,7 +8,7 @@ use switchyard_protocol::{Protocol, Recipient};
 use switchyard_types::*;
 
 use crate::budget::Budget;
-use crate::wire::{Label, Lane, Parcel, Plan, Request};
+use crate::wire::{Label, Lane, Parcel, Piece, Plan, Request};
 
 pub struct Config {
     pub me: ValidatorId,
@@ -61,6 +61,8 @@ pub enum Input {
     Read(ReadQuestion),
     /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].
     Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>> },
+    /// Answers [`Output::Code`].
+    Coded(Box<crate::Coded>),
     /// Answers [`LedgerJob::Execute`].
     Executed(Arc<Execution>),
     /// The write with this ticket, and all before it, are on disk.
@@ -106,6 +108,8 @@ pub enum Output {
     },
     /// Send each of [`Deal::sends`] on [`Lane::Pieces`].
     Deal(Box<Deal>),
+    /// Run it on any thread.
+    Code(Box<crate::CodeJob>),
     Check {
         job: u64,
         batches: Vec<Batch>,
@@ -190,12 +194,34 @@ pub struct Deal {
     pub plan: Arc<Plan>,
     /// Their frames.
     pub pieces: Vec<Bytes>,
+    pub route: Route,
+}
+
+/// Which tiers of a parcel are dealt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// The first and the reserve.
+    Circles,
+    /// The flat one, which takes detours. So this leader, for which everybody waits, is sent half of what it needs directly.
+    Flat(Option<ValidatorId>),
+    Nowhere,
 }
 
 impl Deal {
     pub fn sends(&self) -> impl Iterator<Item = (ValidatorId, &Bytes)> {
-        let dealer = |index| self.plan.piece_relay(0, self.label.serial, index, self.pieces.len());
-        self.pieces.iter().enumerate().map(move |(index, frame)| (dealer(index), frame))
+        self.pieces.first().and_then(|frame| Piece::shape_in(frame)).into_iter().flat_map(move |shape| {
+            let (relayed, leader) = match self.route {
+                Route::Flat(leader) if shape.is_tiered() => (self.plan.flat_pieces(&shape), leader),
+                Route::Flat(_) | Route::Circles => (0..shape.circling, None),
+                Route::Nowhere => (0..0, None),
+            };
+            let direct = leader
+                .into_iter()
+                .flat_map(move |leader| (0..shape.needed.div_ceil(2)).map(move |index| (leader, index)));
+            let relayed =
+                relayed.map(move |index| (self.plan.piece_relay(0, &self.label, index, &shape), index));
+            direct.chain(relayed).filter_map(|(to, index)| Some((to, self.pieces.get(index)?)))
+        })
     }
 }
 

@@ -6,6 +6,7 @@
 pub mod budget;
 mod chain;
 mod clock_wait;
+mod coder;
 mod engine;
 mod flow;
 mod io;
@@ -23,6 +24,7 @@ mod waste;
 pub mod wire;
 
 pub use clock_wait::{ClockNeeds, ClockWait};
+pub use coder::{CodeJob, Coded};
 pub use engine::Engine;
 pub use flow::high_water_of;
 pub use io::*;

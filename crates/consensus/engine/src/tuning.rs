@@ -112,6 +112,23 @@ pub const ATTENDANCE_SLACK: Duration = ms(50);
 pub const NEIGHBOUR_DISTANCE_MAX: Duration = ms(5);
 /// Where timers are usually late by some time, a ping and its pong wait for cores about this many times as long.
 pub const PING_STRAIN_WEIGHT: u32 = 6;
+/// How long a circle may go without a new piece before its relays draw on their reserve. It outlasts a neighbour's round trip, and
+/// grows while such pieces prove wasted.
+pub const RESERVE_PATIENCE_MIN: Duration = ms(4);
+pub const RESERVE_PATIENCE_MAX: Duration = ms(120);
+/// How long an author deals flat after the circles have failed it. Each relapse lengthens that.
+pub const FLAT_FIRST: Duration = ms(1000);
+pub const FLAT_MAX: Duration = ms(256_000);
+/// The last flat piece follows the first by the round trip to the farthest peer. That counts up to this, since a liar can seem far away.
+pub const FLAT_SPREAD_MAX: Duration = ms(400);
+/// How long a peer is not asked for pieces, once it has failed to complete a parcel. Each further failure lengthens that.
+pub const HELPER_REST: Duration = ms(150);
+/// A relay whose own line has no queue draws on its reserve by then in any case, so late relays cost no more.
+pub const RESERVE_PATIENCE_IDLE: Duration = ms(16);
+/// How late a piece must be to count against its relays. Benching those whose lines are full would only fill the others'.
+pub const BLAME_PATIENCE: Duration = ms(120);
+/// A relay's record fades to about a third in this time, so that a pause of 200 ms gets nobody blamed.
+pub const BLAME_MEMORY: Duration = ms(400);
 /// How long a parcel may go without a new piece before more are asked for, once a later one is whole. A neighbour has
 /// as long to answer.
 pub const PIECE_GRACE: Duration = ms(10);

@@ -4,19 +4,23 @@ mod abridging;
 mod check;
 pub(crate) mod dialect;
 mod erasure;
+mod frames;
 mod offer;
 mod packing;
 mod parcel;
 mod plan;
+mod shape;
 mod stencils;
 
 pub use abridging::{Abridger, ToldKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use check::Unsound;
+pub use frames::{Frames, PieceFrame};
 pub use offer::{Offer, handoffs_in};
 pub use parcel::*;
 pub use plan::*;
+pub use shape::{Shape, Tier};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 pub use switchyard_types::link::{Lane, WIRE_VERSION};
 use switchyard_types::*;
@@ -330,7 +334,7 @@ pub struct Heartbeat {
     pub sync_us: u32,
     /// The serial of its newest parcel, by which the loss of the last one shows.
     pub dealt: u64,
-    /// The relays that keep pieces from it.
+    /// The relays that keep pieces from it. Since wire version 9, it names itself if the receiver should deal flat.
     pub blamed: ValidatorSet,
     /// All that the sender now reports.
     pub overdue: Vec<Overdue>,

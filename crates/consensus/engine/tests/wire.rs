@@ -66,7 +66,7 @@ fn samples() -> Vec<Message> {
             second: Vote { statement: sealed, ..vote },
         })),
         Message::Quorum { epoch, quorum: quorum.clone() },
-        Message::Piece(Box::new(Piece { label, parcel_bytes: 32, signature, index: 33, path, data })),
+        Message::Piece(Box::new(Piece { label, size: 32, signature, index: 33, path, data })),
         Message::Lacking { label, held: vec![true, false] },
         Message::Plan(Box::new(Plan {
             start: 27,

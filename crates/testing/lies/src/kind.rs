@@ -94,6 +94,12 @@ pub enum Kind {
     FeignPruning,
     /// Names rival heirs, or an heir to only some, and goes on proposing
     Bequeath,
+    /// Passes nothing on to a third of the validators, and blames the honest relays
+    SelectiveRelay,
+    /// Passes everything on as late as it can without being blamed
+    LateRelay,
+    /// Passes on one piece every few milliseconds, so that more always seem to be coming
+    TricklingRelay,
 }
 
 impl Kind {
@@ -167,6 +173,9 @@ impl Kind {
             Self::Unseal => Box::new(Unseal),
             Self::FeignPruning => Box::new(FeignPruning),
             Self::Bequeath => Box::<Bequeath>::default(),
+            Self::SelectiveRelay => Box::new(SelectiveRelay),
+            Self::LateRelay => Box::new(LateRelay),
+            Self::TricklingRelay => Box::new(TricklingRelay),
             Self::Hoard | Self::Deaf | Self::CheatClients => return None,
         })
     }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::Deal;
-use switchyard_engine::wire::{Abridger, Label, LadenNote, Message, Parcel, Piece, Shape, ToldKeys};
+use switchyard_engine::wire::{
+    Abridger, Label, LadenNote, Message, Parcel, Piece, PieceFrame, Shape, ToldKeys,
+};
 use switchyard_types::*;
 
 const PARCELS_WATCHED: usize = 32;
@@ -64,7 +66,7 @@ pub struct Opener {
 impl Opener {
     /// The piece's parcel, and its messages if the piece completes it.
     pub fn take(&mut self, piece: &Piece, frame: &[u8]) -> Option<(&mut Watched, Vec<Message>)> {
-        let (label, (shape, _)) = (piece.label, piece.claim()?);
+        let (label, (shape, _)) = (piece.label, PieceFrame::read(frame)?.claim()?);
         let is_its = |watched: &Watched| (watched.label, watched.shape) == (label, shape);
         if !self.watched.iter().any(is_its) {
             self.watched.truncate(PARCELS_WATCHED);
@@ -81,7 +83,12 @@ impl Opener {
         let is_whole = is_new && watched.frames.iter().flatten().count() == shape.needed;
         let parcel = is_whole
             .then(|| {
-                Parcel::rebuild(shape, &watched.frames, self.keys.entry(label.author).or_default()).ok()?
+                Parcel::rebuild(
+                    shape,
+                    |index| watched.frames[index].as_deref(),
+                    self.keys.entry(label.author).or_default(),
+                )
+                .ok()?
             })
             .flatten();
         Some((watched, parcel.iter().flat_map(|parcel| parcel.messages(label.epoch)).collect()))

@@ -4,7 +4,7 @@ use switchyard_protocol::Recipient;
 
 use super::*;
 use crate::waste::Waste;
-use crate::wire::{Heartbeat, Unsound};
+use crate::wire::{Heartbeat, Lane, PieceFrame, Unsound};
 
 /// What one peer may have waiting for the next epoch.
 const EARLY_BYTES_PER_PEER_MAX: usize = 32 << 10;
@@ -24,6 +24,15 @@ impl Core {
         if !self.peers.is_peer(from) {
             return;
         }
+        // Nearly all frames are pieces. One that is unsound is convicted below.
+        let is_sound = |piece: &PieceFrame| {
+            frame.len() <= Lane::Pieces.frame_bytes_max()
+                && piece.label.author.index() < self.peers.committee().numbers()
+        };
+        if let Some(piece) = PieceFrame::read(frame).filter(is_sound) {
+            self.peers.hear(self.now, from);
+            return self.on_piece(from, &piece);
+        }
         let mut message = match Message::decode_up_to(self.config.release.wire.newest, frame) {
             Ok(message) => message,
             Err(error) => return self.peers.convict(self.now, from, &error),
@@ -37,10 +46,7 @@ impl Core {
             return;
         }
         self.peers.hear(self.now, from);
-        match message {
-            Message::Piece(piece) => self.on_piece(from, &piece, frame),
-            message => self.on_decoded(from, message, frame.len()),
-        }
+        self.on_decoded(from, message, frame.len());
     }
 
     /// If not, `from` is convicted, unless it may know of a newcomer whose admission this validator has yet to see.
@@ -133,7 +139,7 @@ impl Core {
                 self.on_heartbeat(from, &heartbeat);
             }
             Message::Quorum { quorum, .. } => self.on_relayed_quorum(from, quorum),
-            Message::Piece(_) => unreachable!("a piece is taken as it arrives"),
+            Message::Piece(_) => unreachable!("a sound piece is taken as it arrives"),
             Message::Plan(plan) => self.on_plan(from, *plan),
             Message::Lacking { label, held } => self.on_lacking(from, label, &held),
             Message::Resting => self.peers.take_rest(self.now, from),

@@ -163,13 +163,13 @@ impl Core {
             |own: &&mut Own| own.reach == Reach::Nobody && own.batch.bytes().len() >= DEALT_BYTES_MIN;
         for own in self.own_batches.by_age.values_mut().filter(is_due) {
             if !self.router.prepare_batch(now, epoch, &mut self.outbox) {
-                return;
+                break;
             }
-            let cut = |label, contents| self.guard.cut_parcel(label, contents);
-            self.router.deal(now, Parcel::Batch(own.batch.clone(), own.number), cut, &mut self.outbox);
+            self.router.deal(now, Parcel::Batch(own.batch.clone(), own.number));
             self.mempool.pool.get_mut(own.batch.id()).into_iter().for_each(|held| held.dealt_by = Some(me));
             own.reach = Reach::Dealt;
         }
+        self.run_coder();
     }
 
     fn entrust_newest_batch(&mut self, leader: ValidatorId) {

@@ -4,9 +4,10 @@ use switchyard_protocol::{Host, Recipient, Standing};
 
 use super::*;
 use crate::routing::{Company, Offence};
-use crate::tuning::PIECE_LIFETIME;
+use crate::tuning::{FLAT_SPREAD_MAX, PIECE_LIFETIME};
 use crate::waste::Waste;
-use crate::wire::{Label, LadenNote, Parcel, Piece, Plan};
+use crate::wire::dialect::TIERS_WIRE_MIN;
+use crate::wire::{Label, LadenNote, Parcel, PieceFrame, Plan};
 
 /// A leader deals out any note whose copies for everybody would come to more than this, such as a large network's
 /// proof that a view may start.
@@ -25,8 +26,14 @@ impl Core {
     pub(super) fn review_routes(&mut self) {
         let (now, peers) = (self.now, &self.peers);
         // One that is far behind has no room for the newest batches, and will fetch them when it gets there.
-        let has_use =
-            |&its: &ValidatorId| peers.is_live(now, its) && peers[its].pursuit.behind <= PIECE_LIFETIME;
+        let is_dated = |its: ValidatorId| peers[its].wire.is_some_and(|wire| wire < TIERS_WIRE_MIN);
+        // No release that speaks only wire version 8 can follow the chain past version 4, so a liar gains nothing by saying so.
+        let has_left_8 = self.chain.epochs.current().version > FormatVersion::V4;
+        let has_use = |&its: &ValidatorId| {
+            peers.is_live(now, its)
+                && peers[its].pursuit.behind <= PIECE_LIFETIME
+                && !(has_left_8 && is_dated(its) && self.config.release.wire.newest >= TIERS_WIRE_MIN)
+        };
         let live: ValidatorSet =
             self.chain.epochs.current().committee().validators().filter(has_use).collect();
         let live: ValidatorSet = live.iter().filter(|&its| !peers.is_as_good_as_gone(now, its)).collect();
@@ -40,6 +47,15 @@ impl Core {
             slow: those(&|its| peers[its].slow),
             voters: those(&is_able),
             sound: those(&|its| self.standing(its) == Standing::Fit),
+            helpers: those(&|its| !is_dated(its) && !peers[its].slow && !peers.is_convicted(now, its)),
+            queueing: peers.line.delay().max(peers.queueing(now)),
+            farthest: live
+                .iter()
+                .map(|its| peers.distance(its))
+                .max()
+                .unwrap_or_default()
+                .min(FLAT_SPREAD_MAX),
+            is_dated: live.iter().any(is_dated),
         };
         self.router.is_line_narrow = peers.line.is_narrow();
         self.router.busy =
@@ -60,8 +76,8 @@ impl Core {
             return self.broadcast_bare_note(note);
         };
         let batches = self.mempool.to_carry(now, proposal);
-        let cut = |label, contents| self.guard.cut_parcel(label, contents);
-        self.router.deal(now, Parcel::Note(LadenNote { note, mark, batches }), cut, &mut self.outbox);
+        self.router.deal(now, Parcel::Note(LadenNote { note, mark, batches }));
+        self.run_coder();
     }
 
     /// While work is overdue it goes directly whatever its size, since progress must rest on no relay.
@@ -74,13 +90,8 @@ impl Core {
             && self.mempool.arrears.overdue.is_none()
             && encode(&note).len() * self.peers.committee().size() > COPIES_BYTES_MAX;
         if may_deal && round.is_some_and(|round| self.router.open(now, epoch, round, &mut self.outbox)) {
-            let cut = |label, contents| self.guard.cut_parcel(label, contents);
-            self.router.deal(
-                now,
-                Parcel::Note(LadenNote { note, mark, batches: Vec::new() }),
-                cut,
-                &mut self.outbox,
-            );
+            self.router.deal(now, Parcel::Note(LadenNote { note, mark, batches: Vec::new() }));
+            self.run_coder();
         } else {
             self.outbox.send(Recipient::Others, &Message::Note { epoch, note, mark });
         }
@@ -99,28 +110,47 @@ impl Core {
         }
     }
 
-    pub(super) fn on_piece(&mut self, from: ValidatorId, piece: &Piece, frame: &[u8]) {
+    pub(super) fn on_piece(&mut self, from: ValidatorId, piece: &PieceFrame) {
         if self.peers.is_convicted(self.now, from) {
             return;
         }
         if self.router.is_spare(piece) {
-            self.mempool.pool.wasted.waste(Waste::SparePiece, frame.len());
+            self.mempool.pool.wasted.waste(Waste::SparePiece, piece.frame.len());
         }
-        match self.router.take_piece(self.now, (from, piece, frame), &self.chain.epochs, &mut self.outbox) {
-            Ok(None) => {}
-            Ok(Some(Parcel::Batch(batch, number))) => self.on_dealt(piece.label.author, batch, number),
-            Ok(Some(Parcel::Note(LadenNote { note, mark, .. }))) => {
-                let (author, epoch) = (piece.label.author, piece.label.epoch);
-                self.peers.hear(self.now, author);
-                self.chain.stirred = true;
-                let message = Message::Note { epoch, note, mark };
-                let bytes = borsh::object_length(&message).expect("counting cannot fail");
-                if self.is_sound(author, &message, bytes) {
-                    self.on_decoded(author, message, bytes);
-                }
-            }
+        match self.router.take_piece(self.now, from, piece, &self.chain.epochs, &mut self.outbox) {
+            Ok(true) => self.run_coder(),
+            Ok(false) => {}
             Err(Offence { by, what }) => self.peers.convict(self.now, by, &what),
         }
+    }
+
+    /// Call it whenever a parcel is to be cut or rebuilt.
+    pub(super) fn run_coder(&mut self) {
+        match self.router.next_job(self.now, || self.guard.parcel_signer()) {
+            Some(job) if job.is_light() => self.on_coded(job.finish()),
+            Some(job) => self.outbox.push(Output::Code(job.into())),
+            None => {}
+        }
+    }
+
+    pub fn on_coded(&mut self, coded: Coded) {
+        for taken in self.router.take_coded(self.now, coded, &mut self.outbox) {
+            match taken {
+                Ok((Label { author, .. }, _)) if !self.peers.is_peer(author) => {}
+                Ok((label, Parcel::Batch(batch, number))) => self.on_dealt(label.author, batch, number),
+                Ok((Label { author, epoch, .. }, Parcel::Note(LadenNote { note, mark, .. }))) => {
+                    self.peers.hear(self.now, author);
+                    self.chain.stirred = true;
+                    let message = Message::Note { epoch, note, mark };
+                    let bytes = borsh::object_length(&message).expect("counting cannot fail");
+                    if self.is_sound(author, &message, bytes) {
+                        self.on_decoded(author, message, bytes);
+                    }
+                }
+                Err(Offence { by, what }) => self.peers.convict(self.now, by, &what),
+            }
+        }
+        self.run_coder();
     }
 
     /// In a backlog the pieces are probably still on their way, and everybody asks for them.

@@ -1,4 +1,4 @@
-//! Finds the relays that keep pieces back, and benches them. Nobody is blamed while parity is enough.
+//! Finds the relays that keep pieces back, and benches them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,14 +7,14 @@ use switchyard_protocol::Probation;
 use switchyard_types::*;
 
 use crate::peers::ranked;
-use crate::tuning::{RELAY_BENCH_FIRST, RELAY_BENCH_MAX};
+use crate::tuning::{BLAME_MEMORY, RELAY_BENCH_FIRST, RELAY_BENCH_MAX};
 use crate::wire::Plan;
 
 /// A relay is blamed if it passes on less than this share of what the better ones do. A third of all relays that stay
-/// just above it cost about as many pieces as parity covers.
+/// just above it cost fewer pieces than a reserve has.
 const SHARE_MIN: f32 = 0.7;
-/// So much of a record is left after each parcel.
-const KEPT: f32 = 0.875;
+/// At least so much of a record is left after each parcel, however long ago the last one was.
+const KEPT_MIN: f32 = 0.875;
 /// A record starts with so many pieces that came, so that one lost packet gets nobody blamed.
 const PIECES_CREDITED: f32 = 4.0;
 
@@ -31,41 +31,49 @@ impl Record {
     }
 }
 
-/// How each relay did in the parcels that this validator had to ask for.
+/// How each relay has lately done.
 #[derive(Default)]
-pub struct Misses(BTreeMap<ValidatorId, Record>);
+pub struct Misses {
+    records: BTreeMap<ValidatorId, Record>,
+    noted: Time,
+}
 
 impl Misses {
-    /// `held` says which of a parcel's pieces came to a member of `circle`. Each passes a dealer and a relay here, so
-    /// a missing one counts against either only as far as the other is reliable.
-    pub fn note(&mut self, plan: &Plan, circle: usize, serial: u64, held: &[bool]) {
-        let share = |relay| self.0.get(&relay).copied().unwrap_or_default().share();
+    /// Takes each piece's dealer and relay, and whether it came. A missing one counts against either only as far as the other is reliable.
+    pub fn note(&mut self, now: Time, routes: &[([ValidatorId; 2], bool)]) {
+        let share = |relay| self.records.get(&relay).copied().unwrap_or_default().share();
         let mut counts = BTreeMap::<_, Record>::new();
-        for (index, &is_held) in held.iter().enumerate() {
-            let [dealer, relay] = [0, circle].map(|hop| plan.piece_relay(hop, serial, index, held.len()));
+        for run in routes.chunk_by(|one, next| one.0 == next.0) {
+            let ([dealer, relay], came) = (run[0].0, run.iter().filter(|(_, came)| *came).count());
             for (one, other) in [(dealer, relay), (relay, dealer)] {
                 let count = counts.entry(one).or_default();
-                count.came += f32::from(is_held);
-                count.due += if one == other { 1.0 } else { share(other) };
+                count.came += came as f32;
+                count.due += run.len() as f32 * if one == other { 1.0 } else { share(other) };
             }
         }
+        let kept = (1.0 - (now - self.noted).div_duration_f32(BLAME_MEMORY)).max(KEPT_MIN);
+        self.noted = self.noted.max(now);
         for (relay, count) in counts {
-            let record = self.0.entry(relay).or_default();
-            *record = Record { came: record.came * KEPT + count.came, due: record.due * KEPT + count.due };
+            let record = self.records.entry(relay).or_default();
+            *record = Record { came: record.came * kept + count.came, due: record.due * kept + count.due };
         }
     }
 
     /// One that has been benched starts afresh when it serves again.
     pub fn keep_relays_of(&mut self, plan: &Plan) {
         let relays: ValidatorSet = plan.circles.iter().flat_map(|its| its.relays.iter().copied()).collect();
-        self.0.retain(|&relay, _| relays.contains(relay));
+        self.records.retain(|&relay, _| relays.contains(relay));
     }
 
     /// If all do badly, the fault is the author's or this validator's own.
     pub fn blamed(&self) -> ValidatorSet {
-        let shares = self.0.values().map(|record| record.share().to_bits());
-        let good = ranked(shares, self.0.len() * 3 / 4 + 1).map_or(0.0, f32::from_bits);
-        self.0.iter().filter(|(_, its)| its.share() < good * SHARE_MIN).map(|(relay, _)| *relay).collect()
+        let shares = self.records.values().map(|record| record.share().to_bits());
+        let good = ranked(shares, self.records.len() * 3 / 4 + 1).map_or(0.0, f32::from_bits);
+        self.records
+            .iter()
+            .filter(|(_, its)| its.share() < good * SHARE_MIN)
+            .map(|(relay, _)| *relay)
+            .collect()
     }
 }
 
@@ -92,7 +100,8 @@ impl Bench {
         self.probations.resize_with(committee.numbers(), Default::default);
     }
 
-    pub fn take_blame(&mut self, from: ValidatorId, blamed: ValidatorSet) {
+    pub fn take_blame(&mut self, from: ValidatorId, mut blamed: ValidatorSet) {
+        blamed.remove(from);
         self.blame[from.index()] = blamed;
     }
 

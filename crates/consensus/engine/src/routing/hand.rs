@@ -1,4 +1,4 @@
-//! The pieces of one author's parcels: checking them, passing them on, rebuilding parcels and asking for what is lacking.
+//! The pieces of one author's parcels: checking them, keeping them and passing them on.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,16 +8,20 @@ use bytes::Bytes;
 use switchyard_types::*;
 
 use super::blame::Misses;
-use super::ration::{PARCEL_COST_BYTES, Ration};
+use super::held::{Held, Seat, line_time};
+use super::neighbours::Neighbours;
+use super::ration::Ration;
+use super::wants::Wants;
 use crate::budget::PIECES_BYTES_MAX;
-use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME, PIECE_PATIENCE, RELAY_PATIENCE};
+use crate::tuning::{BLAME_PATIENCE, PIECE_LIFETIME};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Circle, Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, ToldKeys};
+use crate::wire::{Circle, Frames, Label, Lane, Node, Parcel, PieceFrame, Plan, Shape, Tier, ToldKeys};
 
 /// Votes and pieces that are under way may still go by an earlier plan.
 const PLANS_KEPT: usize = 8;
-/// A longer gap is an outage, which catching up mends.
-const GAP_MAX: u64 = 64;
+/// If a larger share of the validators pass nothing on, a reserve does not make up for it twice over.
+const FLAT_LOSS_MAX: f32 = 0.15;
+const FLAT_LOSS_GAIN: f32 = 0.125;
 
 /// What no honest validator does.
 #[derive(Debug, PartialEq, Eq)]
@@ -26,118 +30,71 @@ pub struct Offence {
     pub what: &'static str,
 }
 
-struct Held {
-    label: Label,
-    shape: Shape,
-    root: Node,
-    signature: Signature,
-    /// The author has signed another parcel for this serial, so no further signature is worth checking.
-    has_rival: bool,
-    since: Time,
-    /// Once the parcel is rebuilt, they are empty unless this validator may be asked for them.
-    frames: Vec<Option<Bytes>>,
-    count: usize,
-    /// Those whose request for it has been answered.
-    served: ValidatorSet,
-    /// Once it is rebuilt, and until the proposal has room for them.
-    batches: Option<(ProposalId, Vec<Batch>)>,
-    /// What it counts for, which includes the pieces that have yet to come.
-    bytes: usize,
-}
-
-/// A parcel that is known of, and not yet rebuilt.
-struct Want {
-    /// When a piece last came that it may have been queued behind, or when the neighbour was asked.
-    since: Time,
-    /// Once the neighbour has been asked, how long it has to answer.
-    neighbours_time: Option<Duration>,
-}
-
-/// A parcel that had to be asked for. Its relays are judged a little later, since one pause of a busy machine holds up
-/// many parcels, and each honest relay that is benched leaves the others a larger part than parity covers.
-struct Miss {
-    judged: Time,
-    plan: Arc<Plan>,
-    circle: usize,
-    came: Vec<bool>,
-}
-
 pub struct Hand {
     me: ValidatorId,
     pub author: ValidatorId,
-    /// Oldest first, each with this validator's circle in it.
-    plans: VecDeque<(Arc<Plan>, Option<usize>)>,
+    plans: Plans,
     parcels: BTreeMap<u64, Held>,
     bytes: usize,
     /// Parcels up to this serial are forgotten, or were dealt before this validator listened.
     floor: u64,
-    newest: u64,
-    later: Later,
-    wants: BTreeMap<u64, Want>,
-    missed: BTreeMap<u64, Miss>,
+    pub wants: Wants,
+    pub neighbours: Neighbours,
+    /// The serials of the parcels whose circle may be short.
+    unsettled: Vec<u64>,
+    /// The relays have been judged on the parcels up to this serial.
+    judged: u64,
+    /// The share of flat pieces that has lately not come.
+    flat_loss: f32,
     /// How the relays have done for this author alone.
     pub misses: Misses,
-    keys: ToldKeys,
+    /// The serials of the parcels that wait to be rebuilt, and when one last had its turn.
+    whole: VecDeque<u64>,
+    pub last_coded: Time,
+    /// They are away while the coder has a parcel of this author's.
+    pub keys: ToldKeys,
     /// It passes to the same author's next hand.
     pub ration: Ration,
 }
 
-/// The newest parcels of which a piece has come, and that have been rebuilt.
-#[derive(Clone, Copy, Default)]
-struct Later {
-    begun: u64,
-    rebuilt: u64,
-}
+/// Oldest first, each with this validator's circle in it.
+struct Plans(VecDeque<(Arc<Plan>, Option<usize>)>);
 
-impl Want {
-    /// Asking for pieces that are only late would load those that are too busy already. So the wait is the shorter, the
-    /// better `later` parcels show that these are lost.
-    fn due(&self, serial: u64, later: Later) -> Time {
-        let patience = match later {
-            Later { rebuilt, .. } if serial < rebuilt => PIECE_GRACE,
-            Later { begun, .. } if serial < begun => RELAY_PATIENCE,
-            _ => PIECE_PATIENCE,
-        };
-        self.since + self.neighbours_time.unwrap_or(patience)
+impl Plans {
+    fn of(&self, label: &Label) -> Option<&(Arc<Plan>, Option<usize>)> {
+        let is_its = |plan: &Plan| (plan.epoch, plan.number) == (label.epoch, label.plan) && plan.carries();
+        self.0.iter().rfind(|(plan, _)| is_its(plan))
     }
-}
 
-impl Held {
-    fn new(now: Time, label: Label, shape: Shape, root: Node, signature: Signature) -> Self {
-        let bytes = PARCEL_COST_BYTES + shape.pieces * (size_of::<Bytes>() + Lane::Pieces.frame_bytes_max());
-        let frames = vec![None; shape.pieces];
-        Self {
-            label,
-            shape,
-            root,
-            signature,
-            has_rival: false,
-            since: now,
-            frames,
-            count: 0,
-            served: ValidatorSet::default(),
-            batches: None,
-            bytes,
-        }
+    fn seat(&self, me: ValidatorId, label: &Label, neighbours: &Neighbours) -> Option<Seat<'_>> {
+        let (plan, circle) = self.of(label)?;
+        Some(Seat {
+            me,
+            plan,
+            circle: (*circle)?,
+            patience: neighbours.reserve_patience(),
+            active: neighbours.active(),
+        })
     }
 }
 
 impl Hand {
     pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan, ration: Ration) -> Self {
-        let (plans, parcels, wants) = Default::default();
-        let (floor, newest) = (plan.dealt, plan.dealt);
         let mut hand = Self {
             me,
             author,
-            plans,
-            parcels,
+            plans: Plans(VecDeque::new()),
+            parcels: BTreeMap::new(),
             bytes: 0,
-            floor,
-            newest,
-            later: Later::default(),
-            wants,
-            missed: BTreeMap::new(),
+            floor: plan.dealt,
+            wants: Wants::after(plan.dealt),
+            neighbours: Neighbours::default(),
+            unsettled: Vec::new(),
+            judged: plan.dealt,
+            flat_loss: 0.0,
             misses: Misses::default(),
+            whole: VecDeque::new(),
+            last_coded: Time(0),
             keys: ToldKeys::default(),
             ration,
         };
@@ -154,21 +111,21 @@ impl Hand {
         let own = plan.circle_of(self.me);
         self.misses.keep_relays_of(&plan);
         // What was dealt while this validator was left out is fetched, and not asked for in pieces.
-        if self.plans.back().is_some_and(|(_, circle)| circle.is_none()) {
-            self.newest = self.newest.max(plan.dealt);
+        if self.plans.0.back().is_some_and(|(_, circle)| circle.is_none()) {
+            self.wants.skip_to(plan.dealt);
         }
-        self.plans.push_back((Arc::new(plan), own));
-        if self.plans.len() > PLANS_KEPT {
-            self.plans.pop_front();
+        self.plans.0.push_back((Arc::new(plan), own));
+        if self.plans.0.len() > PLANS_KEPT {
+            self.plans.0.pop_front();
         }
     }
 
     pub fn newest_plan(&self) -> &Arc<Plan> {
-        &self.plans.back().expect("a hand begins with a plan").0
+        &self.plans.0.back().expect("a hand begins with a plan").0
     }
 
     pub fn own_circle(&self) -> Option<&Circle> {
-        let (plan, own) = self.plans.back()?;
+        let (plan, own) = self.plans.0.back()?;
         Some(&plan.circles[(*own)?])
     }
 
@@ -176,30 +133,59 @@ impl Hand {
     pub fn plan_for(&self, epoch: EpochNumber, slot: Slot) -> Option<(&Plan, Option<usize>)> {
         let holds =
             |plan: &Plan| (plan.epoch, plan.round) == (epoch, slot.round) && slot.sequence > plan.after;
-        let (plan, own) = self.plans.iter().rfind(|(plan, _)| holds(plan))?;
+        let (plan, own) = self.plans.0.iter().rfind(|(plan, _)| holds(plan))?;
         (!plan.circles.is_empty()).then_some((plan, *own))
     }
 
-    fn plan_of(&self, label: &Label) -> Option<(Arc<Plan>, Option<usize>)> {
-        let is_its = |plan: &Plan| (plan.epoch, plan.number) == (label.epoch, label.plan) && plan.carries();
-        self.plans.iter().rfind(|(plan, _)| is_its(plan)).cloned()
-    }
-
     pub fn has_plan_of(&self, label: &Label) -> bool {
-        self.is_of(label.start) && self.plan_of(label).is_some()
+        self.is_of(label.start) && self.plans.of(label).is_some()
     }
 
-    pub fn keep_own(&mut self, now: Time, label: Label, parcel_bytes: usize, pieces: &[Bytes]) {
-        let shape = Shape::of(parcel_bytes).expect("it has been cut");
-        let mut held = Held::new(now, label, shape, Node::default(), Signature([0; 64]));
-        (held.frames, held.count) = (pieces.iter().cloned().map(Some).collect(), pieces.len());
+    pub fn seat(&self, label: &Label) -> Option<Seat<'_>> {
+        self.plans.seat(self.me, label, &self.neighbours)
+    }
+
+    pub fn parcel(&self, serial: u64) -> Option<&Held> {
+        self.parcels.get(&serial)
+    }
+
+    /// The parcel that `asker` means, and whether it asks for that for the first time.
+    pub fn take_asker(&mut self, asker: ValidatorId, label: &Label) -> Option<(&Held, bool)> {
+        let is_current = self.is_of(label.start);
+        let held = self.parcels.get_mut(&label.serial).filter(|_| is_current)?;
+        let is_new = held.askers.insert(asker);
+        Some((held, is_new))
+    }
+
+    /// For the author: deals the flat tier of each parcel from `serial` on, unless it has already.
+    pub fn deal_flat_from(&mut self, serial: u64, outbox: &mut Outbox) {
+        for held in self.parcels.range_mut(serial..).map(|(_, held)| held).filter(|held| !held.is_flat) {
+            let Some((plan, _)) = self.plans.of(&held.label) else { continue };
+            held.is_flat = true;
+            for (index, frame) in
+                plan.flat_pieces(&held.shape).filter_map(|index| Some((index, held.frames.get(index)?)))
+            {
+                let relay = plan.piece_relay(0, &held.label, index, &held.shape);
+                outbox.send_frame(
+                    [relay].into_iter().collect(),
+                    Lane::Pieces,
+                    &Bytes::copy_from_slice(frame),
+                );
+            }
+        }
+    }
+
+    pub fn keep_own(&mut self, now: Time, label: Label, (shape, is_flat): (Shape, bool), pieces: &[Bytes]) {
+        let mut held = Held::new(now, label, shape, (Node::default(), Signature([0; 64])), pieces.len());
+        held.is_flat = is_flat;
+        pieces.iter().enumerate().for_each(|(index, frame)| held.keep(index, frame, true));
         self.ration.charge_serials(now, 1);
-        self.ration.charge(now, parcel_bytes);
+        self.ration.charge(now, shape.parcel_bytes);
         self.keep(held);
     }
 
     fn keep(&mut self, held: Held) {
-        self.bytes += held.bytes;
+        self.bytes += held.bytes();
         self.parcels.insert(held.label.serial, held);
         self.trim();
     }
@@ -212,7 +198,7 @@ impl Hand {
 
     /// What [`Self::shed`] can free: the parcels, the keys, and all plans but the newest.
     pub fn sheddable_bytes(&self) -> usize {
-        let circles = self.plans.iter().rev().skip(1).flat_map(|(plan, _)| &plan.circles);
+        let circles = self.plans.0.iter().rev().skip(1).flat_map(|(plan, _)| &plan.circles);
         let bytes =
             |its: &Circle| size_of::<Circle>() + size_of_val(&its.relays[..]) + size_of_val(&its.rest[..]);
         self.bytes() + circles.map(bytes).sum::<usize>()
@@ -222,8 +208,8 @@ impl Hand {
     pub fn shed(&mut self) {
         if !self.parcels.is_empty() {
             self.forget_oldest();
-        } else if self.plans.len() > 1 {
-            self.plans.pop_front();
+        } else if self.plans.0.len() > 1 {
+            self.plans.0.pop_front();
         } else {
             self.keys = ToldKeys::default();
         }
@@ -231,8 +217,10 @@ impl Hand {
 
     fn forget_oldest(&mut self) {
         let (serial, oldest) = self.parcels.pop_first().expect("there is one to forget");
-        (self.bytes, self.floor) = (self.bytes - oldest.bytes, self.floor.max(serial));
-        self.wants = self.wants.split_off(&self.floor.saturating_add(1));
+        (self.bytes, self.floor) = (self.bytes - oldest.bytes(), self.floor.max(serial));
+        self.wants.forget_through(self.floor);
+        self.unsettled.retain(|&its| its != serial);
+        self.whole.retain(|&its| its != serial);
     }
 
     pub fn forget_old(&mut self, now: Time) {
@@ -241,73 +229,109 @@ impl Hand {
         }
     }
 
-    pub fn is_spare(&self, piece: &Piece) -> bool {
-        let is_covered = |held: &Held| {
-            held.count >= held.shape.needed
-                || held.frames.get(usize::from(piece.index)).is_some_and(Option::is_some)
-        };
+    pub fn is_spare(&self, piece: &PieceFrame) -> bool {
+        let is_covered = |held: &Held| held.is_whole() || held.has(piece.index.into());
         piece.label.serial <= self.floor || self.parcels.get(&piece.label.serial).is_some_and(is_covered)
     }
 
-    /// The piece's plan must be known.
+    /// The piece's plan must be known. True if it makes its parcel whole.
     pub fn take_piece(
         &mut self,
         now: Time,
-        (from, piece, frame): (ValidatorId, &Piece, &[u8]),
+        from: ValidatorId,
+        piece: &PieceFrame,
         epochs: &EpochChain,
         outbox: &mut Outbox,
-    ) -> Result<Option<Parcel>, Offence> {
-        let (serial, index) = (piece.label.serial, usize::from(piece.index));
-        if let Some(miss) =
-            self.missed.get_mut(&serial).filter(|miss| now < miss.judged && index < miss.came.len())
-        {
-            let [dealer, relay] =
-                [0, miss.circle].map(|hop| miss.plan.piece_relay(hop, serial, index, miss.came.len()));
-            miss.came[index] |=
-                [relay, dealer, self.author].into_iter().find(|&its| its != self.me) == Some(from);
+    ) -> Result<bool, Offence> {
+        let (me, serial, index, frame) = (self.me, piece.label.serial, usize::from(piece.index), piece.frame);
+        let is_useless = |held: &Held| {
+            let is_duty =
+                |seat: Seat| seat.plan.piece_relay(seat.circle, &piece.label, index, &held.shape) == me;
+            let may_pass = || from == self.author || self.seat(&held.label).is_some_and(is_duty);
+            // It is not even checked, unless it may show that its author has signed a rival.
+            let is_surplus =
+                held.is_whole() && piece.signature == held.signature && index < held.shape.pieces;
+            held.has(index) || is_surplus && !may_pass()
+        };
+        let is_new = serial > self.floor
+            && !self.parcels.get(&serial).is_some_and(is_useless)
+            && self.admit(now, from, piece, epochs)?;
+        let held = self.parcels.get_mut(&serial);
+        let Some(held) = held.filter(|held| held.label == piece.label && index < held.shape.pieces) else {
+            return Ok(false);
+        };
+        let tier = held.shape.tier_of(index);
+        let (seat, was_unsettled) =
+            (self.plans.seat(me, &held.label, &self.neighbours), held.review.is_some());
+        let relay = seat.map(|seat| seat.plan.piece_relay(seat.circle, &piece.label, index, &held.shape));
+        // What a helper sends is not passed on, since neighbours that lack it have asked for their own.
+        held.helper = self.wants.helper(serial).or(held.helper);
+        let is_repair = held.helper == Some(from) && relay != Some(from);
+        let mut is_waste = is_repair && held.note_repaired();
+        if is_new {
+            held.keep(index, frame, relay == Some(me) && tier == Tier::Reserve);
+            self.wants.note_piece(now, serial, tier == Tier::Flat && !is_repair);
         }
-        let is_held = |held: &Held| held.frames.get(index).is_some_and(Option::is_some);
-        if serial <= self.floor || self.parcels.get(&serial).is_some_and(is_held) {
-            return Ok(None);
+        match seat {
+            None => {}
+            Some(_) if tier == Tier::Flat && relay == Some(from) && (is_new || held.is_flat) => {
+                held.note_flat(index)
+            }
+            Some(seat) if tier == Tier::Flat && relay == Some(me) && is_new => {
+                held.note_flat(index);
+                let others = seat.plan.members().filter(|&to| to != me && to != self.author).collect();
+                outbox.send_frame(others, Lane::Pieces, &Bytes::copy_from_slice(frame));
+            }
+            Some(_) if tier == Tier::Flat => {}
+            Some(seat) => {
+                if is_new && !is_repair {
+                    deal_on(held, (from, index, frame), seat, outbox);
+                }
+                if relay == Some(from) {
+                    is_waste = held.note_shared(now, index, seat);
+                    self.neighbours.hear(from);
+                } else if is_new && relay == Some(me) && !is_repair {
+                    held.relay(now, index, frame, seat, outbox);
+                }
+            }
         }
-        if !self.admit(now, from, piece, epochs)? {
-            return Ok(None);
+        if is_waste {
+            self.neighbours.note_waste(&held.shape);
         }
-        self.later.begun = self.later.begun.max(serial);
-        let frame = Bytes::copy_from_slice(frame);
-        let onward = self.onward(&self.parcels[&serial], index, from);
-        outbox.send_frame(onward, Lane::Pieces, &frame);
-        // Pieces queue behind each other, so while they keep coming no later parcel is overdue. One that has been
-        // overtaken shows no queue, and a trickle of such pieces must not put off the asking.
-        if serial == self.later.begun {
-            let unasked = self.wants.range_mut(serial..).filter(|(_, want)| want.neighbours_time.is_none());
-            unasked.for_each(|(_, want)| want.since = now);
+        match (was_unsettled, held.review.is_some()) {
+            (false, true) => self.unsettled.push(serial),
+            (true, false) => self.unsettled.retain(|&its| its != serial),
+            _ => {}
         }
-        let is_mender = self.is_mender(&piece.label);
-        let held = self.parcels.get_mut(&serial).expect("it was admitted");
-        let kept = if is_mender || held.count < held.shape.needed { frame } else { Bytes::new() };
-        (held.frames[index], held.count) = (Some(kept), held.count + 1);
-        if held.count != held.shape.needed {
-            return Ok(None);
+        if !is_new || held.count != held.shape.needed {
+            return Ok(false);
         }
-        self.wants.remove(&serial);
-        self.later.rebuilt = self.later.rebuilt.max(serial);
-        let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
-        let mut parcel = Parcel::rebuild(held.shape, &held.frames, &mut self.keys).map_err(|_| garbled)?;
-        self.bytes -= held.bytes;
-        if !is_mender {
-            held.frames.iter_mut().flatten().for_each(|frame| *frame = Bytes::new());
-            held.bytes -= held.shape.pieces * Lane::Pieces.frame_bytes_max();
-        }
-        if let Some(Parcel::Note(laden)) = &mut parcel
+        self.wants.note_whole(serial, is_repair);
+        self.whole.push_back(serial);
+        Ok(true)
+    }
+
+    pub fn has_whole(&self) -> bool {
+        !self.whole.is_empty()
+    }
+
+    /// The next parcel to rebuild. There must be one.
+    pub fn take_whole(&mut self, now: Time) -> (Label, Frames) {
+        let held = &self.parcels[&self.whole.pop_front().expect("there is one")];
+        self.last_coded = now;
+        (held.label, held.frames.clone())
+    }
+
+    /// Takes the batches out of a proposal's parcel.
+    pub fn keep_batches(&mut self, label: &Label, parcel: &mut Parcel) {
+        if let Parcel::Note(laden) = parcel
             && let Some(proposal) = laden.note.proposals.first()
+            && let Some(held) = self.parcels.get_mut(&label.serial).filter(|held| held.label == *label)
+            && held.batches.replace((proposal.id(), std::mem::take(&mut laden.batches))).is_none()
         {
-            held.batches = Some((proposal.id(), std::mem::take(&mut laden.batches)));
-            held.bytes += held.shape.batch_bytes_max();
+            self.bytes += held.shape.batch_bytes_max();
+            self.trim();
         }
-        self.bytes += held.bytes;
-        self.trim();
-        Ok(parcel)
     }
 
     /// True if the piece belongs to the one parcel that is held for its serial. Each root's signature is checked once.
@@ -315,11 +339,11 @@ impl Hand {
         &mut self,
         now: Time,
         from: ValidatorId,
-        piece: &Piece,
+        piece: &PieceFrame,
         epochs: &EpochChain,
     ) -> Result<bool, Offence> {
         let forged = || Offence { by: from, what: "it passed on a false piece" };
-        let (Piece { label, signature, .. }, (shape, root)) = (piece, piece.claim().ok_or_else(forged)?);
+        let (PieceFrame { label, signature, .. }, (shape, root)) = (piece, piece.claim().ok_or_else(forged)?);
         let signer = &epochs.current().config.validators[self.author.index()];
         let check = || piece.is_signed(epochs.network(), signer, root).then_some(()).ok_or_else(forged);
         match self.parcels.get_mut(&label.serial) {
@@ -340,125 +364,109 @@ impl Hand {
             None => {
                 check()?;
                 self.expect(now, label.serial);
+                self.neighbours.note_parcel();
                 self.ration.charge(now, shape.parcel_bytes);
-                self.keep(Held::new(now, *label, shape, root, *signature));
+                let room = shape.needed + self.seat(label).map_or(0, |seat| seat.reserve_max(&shape));
+                self.keep(Held::new(now, *label, shape, (root, *signature), room));
                 Ok(self.parcels.contains_key(&label.serial))
             }
         }
     }
 
-    /// To whom this validator passes a piece.
-    fn onward(&self, held: &Held, index: usize, from: ValidatorId) -> ValidatorSet {
-        let Some((plan, Some(own))) = self.plan_of(&held.label) else { return ValidatorSet::default() };
-        let relay = |circle| plan.piece_relay(circle, held.label.serial, index, held.shape.pieces);
-        let is_mended = from == self.author && plan.circles[own].mender(held.label.serial) == self.me;
-        if relay(own) != self.me && !is_mended {
-            return ValidatorSet::default();
-        }
-        let abroad = (1..plan.circles.len()).filter(|_| own == 0).map(relay);
-        abroad.chain(plan.circles[own].members()).filter(|&to| to != self.me && to != self.author).collect()
-    }
-
     /// Notes that the parcels up to `serial` have been dealt.
     pub fn expect(&mut self, now: Time, serial: u64) {
-        if self.ration.is_used_up(now) {
-            return;
-        }
-        let unseen = self.newest.max(self.floor).max(serial.saturating_sub(GAP_MAX))..serial;
-        self.ration.charge_serials(now, unseen.clone().count() as u32);
-        self.wants.extend(unseen.map(|before| (before + 1, Want { since: now, neighbours_time: None })));
-        self.newest = self.newest.max(serial);
-        while self.wants.len() > GAP_MAX as usize {
-            self.wants.pop_first();
+        if !self.ration.is_used_up(now) {
+            self.wants.skip_to(self.floor);
+            self.ration.charge_serials(now, self.wants.expect(now, serial));
         }
     }
 
     pub fn take_batches(&mut self, proposal: ProposalId) -> Option<Vec<Batch>> {
         let is_its = |held: &&mut Held| held.batches.as_ref().is_some_and(|(id, _)| *id == proposal);
         let held = self.parcels.values_mut().rfind(is_its)?;
-        held.bytes -= held.shape.batch_bytes_max();
         self.bytes -= held.shape.batch_bytes_max();
         held.batches.take().map(|(_, batches)| batches)
     }
 
-    /// Asks a neighbour for each overdue parcel, and afterwards the author. Returns how many were newly overdue.
-    ///
-    /// A whole circle usually lacks the same pieces. So its mender asks the author first, and passes on what comes.
-    /// The others allow for that `trip` before they ask for copies of their own.
-    pub fn ask(&mut self, now: Time, trip: Duration, blames: bool, outbox: &mut Outbox) -> u64 {
-        let overdue: Vec<_> =
-            self.wants.extract_if(.., |&serial, want| want.due(serial, self.later) <= now).collect();
-        let mut missed = 0;
-        for (serial, want) in overdue {
-            let plan = self.newest_plan();
-            let (author, start, epoch) = (self.author, plan.start, plan.epoch);
-            let parcel = self.parcels.get(&serial);
-            let label =
-                parcel.map_or(Label { author, start, epoch, plan: plan.number, serial }, |its| its.label);
-            let held: Vec<_> = parcel.iter().flat_map(|its| &its.frames).map(Option::is_some).collect();
-            let mut asked = author;
-            if want.neighbours_time.is_none() {
-                missed += 1;
-                if let Some((plan, Some(circle))) = self.plan_of(&label).filter(|_| blames) {
-                    let judged = now + RELAY_PATIENCE;
-                    self.missed.insert(serial, Miss { judged, plan, circle, came: held.clone() });
-                }
-                if let Some(mender) = self.mender_for(self.me, &label).filter(|&mender| mender != self.me) {
-                    self.wants.insert(serial, Want { since: now, neighbours_time: Some(trip + PIECE_GRACE) });
-                    asked = mender;
-                }
-            }
-            outbox.send_to(asked, &Message::Lacking { label, held });
-        }
-        missed
+    /// How long the relays may wait before they draw on their reserves.
+    pub fn reserve_time(&self) -> Duration {
+        let has_reserve = self.parcels.last_key_value().is_some_and(|(_, newest)| newest.shape.has_reserve());
+        if has_reserve { self.neighbours.patience } else { Duration::ZERO }
     }
 
-    /// Counts against its relays each piece that has still not come a while after the asking. True if there were any.
-    pub fn judge(&mut self, now: Time, misses: &mut Misses) -> bool {
-        let due = self.missed.extract_if(.., |_, miss| miss.judged <= now);
-        let note = |(serial, miss): &(u64, Miss)| {
-            for record in [&mut *misses, &mut self.misses] {
-                record.note(&miss.plan, miss.circle, *serial, &miss.came);
+    /// When it should next ask for a parcel.
+    pub fn asking_due(&self) -> Option<Time> {
+        self.wants.due(self.reserve_time())
+    }
+
+    /// When this validator should next draw on a reserve.
+    pub fn release_due(&self) -> Option<Time> {
+        self.unsettled.iter().filter_map(|serial| self.parcels[serial].review).min()
+    }
+
+    pub fn release(&mut self, now: Time, outbox: &mut Outbox) {
+        self.unsettled.retain(|serial| {
+            let held = self.parcels.get_mut(serial).expect("an unsettled parcel is held");
+            if held.review.take_if(|due| *due <= now).is_some()
+                && let Some(seat) = self.plans.seat(self.me, &held.label, &self.neighbours)
+            {
+                held.release(now, seat, outbox);
             }
+            held.review.is_some()
+        });
+    }
+
+    /// Counts for or against its relays each piece that has had time to come, if the parcels `count` at all.
+    pub fn judge(&mut self, now: Time, counts: bool, misses: &mut Misses) {
+        let is_due = |held: &&Held| {
+            let spread = if held.is_flat { self.wants.flat_spread } else { self.neighbours.patience };
+            now - held.since >= BLAME_PATIENCE + spread + line_time(&held.shape)
         };
-        due.inspect(note).count() > 0
+        for held in
+            self.parcels.range(self.judged.saturating_add(1)..).map(|(_, held)| held).take_while(is_due)
+        {
+            self.judged = held.label.serial;
+            if held.came_both_ways() {
+                self.ration.charge(now, held.shape.parcel_bytes);
+            }
+            let Some(seat) = self.plans.seat(self.me, &held.label, &self.neighbours) else { continue };
+            let route = |index| {
+                [0, seat.circle].map(|hop| seat.plan.piece_relay(hop, &held.label, index, &held.shape))
+            };
+            let routes = Vec::from_iter(held.came(seat.plan).map(|(index, came)| (route(index), came)));
+            let lost =
+                routes.iter().filter(|(_, came)| held.is_flat && !came).count() as f32 / routes.len() as f32;
+            self.flat_loss += (lost - self.flat_loss) * FLAT_LOSS_GAIN;
+            for record in [&mut *misses, &mut self.misses].into_iter().filter(|_| counts) {
+                record.note(held.since, &routes);
+            }
+            self.neighbours.blamed = self.misses.blamed();
+        }
     }
 
-    fn is_mender(&self, label: &Label) -> bool {
-        matches!(self.plan_of(label), Some((plan, Some(own))) if plan.circles[own].mender(label.serial) == self.me)
-    }
-
-    fn mender_for(&self, asker: ValidatorId, label: &Label) -> Option<ValidatorId> {
-        let (plan, _) = self.plan_of(label)?;
-        Some(plan.circles[plan.circle_of(asker)?].mender(label.serial))
-    }
-
-    /// Enough pieces to complete the parcel for an `asker` who has `held` those, as far as they are here. Only its
-    /// mender and the author answer it, and only once, so a beggar gets no more than one who has lost every piece.
-    pub fn answer(
-        &mut self,
-        asker: ValidatorId,
-        label: Label,
-        held: &[bool],
-    ) -> impl Iterator<Item = &Bytes> {
-        let is_due = self.is_of(label.start)
-            && (self.author == self.me || self.mender_for(asker, &label) == Some(self.me));
-        let parcel = self.parcels.get_mut(&label.serial).filter(|_| is_due);
-        let parcel = parcel.and_then(|parcel| parcel.served.insert(asker).then_some(&*parcel));
-        parcel.into_iter().flat_map(move |parcel| {
-            let short = parcel.shape.needed.saturating_sub(held.iter().filter(|is_held| **is_held).count());
-            let lacking =
-                parcel.frames.iter().enumerate().filter(move |(index, _)| held.get(*index) != Some(&true));
-            let lacking = lacking.filter(|(_, frame)| frame.as_ref().is_some_and(|its| !its.is_empty()));
-            lacking.filter_map(|(_, frame)| frame.as_ref()).take(short)
-        })
-    }
-
-    pub fn due(&self) -> Option<Time> {
-        self.wants.iter().map(|(&serial, want)| want.due(serial, self.later)).min()
+    /// Whether the circles fail this validator, or would if the author went back to them.
+    pub fn wants_flat(&self) -> bool {
+        self.wants.is_mostly_repaired() || self.flat_loss > FLAT_LOSS_MAX
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes + self.keys.bytes()
+    }
+}
+
+/// A dealer sends a piece to its relay in every other circle. Under wire version 8, a mender shares what the author has sent it.
+fn deal_on(held: &Held, (from, index, frame): (ValidatorId, usize, &[u8]), seat: Seat, outbox: &mut Outbox) {
+    let (Label { author, serial, .. }, Seat { me, plan, circle, .. }) = (held.label, seat);
+    let relay = |circle| plan.piece_relay(circle, &held.label, index, &held.shape);
+    let is_mended = || !held.shape.is_tiered() && from == author && seat.circle().mender(serial) == me;
+    let mut onward = ValidatorSet::default();
+    if circle == 0 && relay(0) == me {
+        onward = (1..plan.circles.len()).map(relay).collect();
+    } else if is_mended() && relay(circle) != me {
+        onward = seat.circle().members().collect();
+    }
+    [me, author].into_iter().for_each(|its| onward.remove(its));
+    if !onward.is_empty() {
+        outbox.send_frame(onward, Lane::Pieces, &Bytes::copy_from_slice(frame));
     }
 }

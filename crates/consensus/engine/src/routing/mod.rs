@@ -5,49 +5,54 @@
 //!
 //! - A large batch is one [`Parcel`], and so is a proposal with its other batches. The author cuts it into coded
 //!   pieces, and deals them out among its own neighbours. Each of those passes its pieces to the others at home, and to
-//!   one relay in every other circle, which passes them on there. A lost packet or a dead relay costs nothing, since
-//!   parity makes up for it.
+//!   one relay in every other circle, which passes them on there. Any large enough set of pieces rebuilds the parcel.
 //! - A vote goes to one relay in each of the leader's circles, which changes with every proposal and hands on the whole quorum.
 //!   If one fails, the next proposal's quorum serves as well.
 //!
-//! Parity is for luck, and not for liars. A validator that is left short asks a neighbour and then the author, over
-//! a reliable lane, and blames the relays whose pieces did not come. Authors bench those that many blame.
+//! Relays that fail are made up for in three steps. A circle's other relays [draw on a reserve](held) of pieces. A validator that is
+//! still short [asks its peers](mending). And if more are short than can lie, the author deals *flat*: each piece goes to one
+//! validator, which sends it to all. That takes detours and half as many bytes again, but no third of the validators can narrow it.
+//! Authors also [bench](blame) the relays that many blame, which restores the reserve and keeps votes moving.
 //! None of this is needed for progress: the modules repeat their notes directly, and the fetcher gets the batches.
 
 mod blame;
+mod coding;
 mod early;
 mod hand;
+mod held;
+mod mending;
+mod neighbours;
+#[cfg(test)]
+mod night_tests;
 mod ration;
+mod repair;
 mod sites;
 #[cfg(test)]
 mod tests;
+mod wants;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use switchyard_protocol::Probation;
 use switchyard_types::*;
 
 use self::blame::{Bench, Misses};
+use self::coding::Coding;
 use self::early::Early;
 use self::hand::Hand;
 pub use self::hand::Offence;
+use self::repair::Repair;
 use self::sites::Sites;
 use crate::budget::ALL_PIECES_BYTES_MAX;
 use crate::peers::crowd;
 use crate::peers::debt::Debt;
-use crate::tuning::{PIECE_LIFETIME, PIECE_PATIENCE, PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
+use crate::tuning::{PIECE_LIFETIME, PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Abridger, Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan, proposal_bytes};
-use crate::{Deal, Output};
-
-/// What an author may send one peer in answer to its requests for pieces. That makes up for two more relays than parity
-/// does, at 20,000 transfers/s.
-const AUTHOR_BYTES_PER_SECOND: f64 = 6e5;
-/// What the author may send all peers together. In a large network they all ask at once when it is late.
-const AUTHOR_TOTAL_BYTES_PER_SECOND: f64 = 40e6;
-const MENDING_BURST: Duration = Duration::from_millis(300);
+use crate::wire::{Circle, Heartbeat, Label, Message, Parcel, PieceFrame, Plan, proposal_bytes};
+use crate::{Deal, Route};
 
 /// A plan costs its author a message to everybody, and among hundreds some relay's standing is always changing. So
 /// each validator beyond these adds to the least time between two revisions.
@@ -65,6 +70,14 @@ pub struct Company {
     pub voters: ValidatorSet,
     /// Those that also answer promptly, and so would make good relays.
     pub sound: ValidatorSet,
+    /// Those that may be asked for pieces.
+    pub helpers: ValidatorSet,
+    /// Some of the live speak wire version 8, and so cannot read a parcel that has tiers.
+    pub is_dated: bool,
+    /// How long this validator's frames wait on their way to the others.
+    pub queueing: Duration,
+    /// The round trip to the farthest of the live.
+    pub farthest: Duration,
 }
 
 pub struct Router {
@@ -93,12 +106,16 @@ pub struct Router {
     /// Each peer's newest plan, until its epoch begins.
     offered: BTreeMap<ValidatorId, Plan>,
     early: Early,
+    repair: Repair,
     mending: Vec<Debt>,
+    /// While it holds, this validator deals flat. These peers say that it should.
+    flat: Probation,
+    wanting_flat: ValidatorSet,
     /// What this validator has sent as an author.
     plans_made: u32,
     next_revision: Time,
     dealt: u64,
-    abridger: Abridger,
+    coding: Coding,
     proposed: Option<(EpochNumber, Round, Sequence)>,
     /// Parcels for which parity was not enough, and when the last of the leader's was asked for.
     pub parcels_missed: u64,
@@ -126,10 +143,13 @@ impl Router {
             offered: BTreeMap::new(),
             early: Early::default(),
             mending: vec![Debt::default(); committee.numbers()],
+            repair: Repair::new(committee),
+            flat: Probation::default(),
+            wanting_flat: ValidatorSet::default(),
             plans_made: 0,
             next_revision: Time(0),
             dealt: 0,
-            abridger: Abridger::default(),
+            coding: Coding::default(),
             proposed: None,
             parcels_missed: 0,
             last_missed: None,
@@ -143,6 +163,7 @@ impl Router {
         // A leaver may have been a hub. The next review finds the sites again, from distances that are still known.
         (self.sites, self.rough_sites) = (Sites::new(committee), None);
         self.bench.reseat(committee);
+        self.repair.reseat(committee);
     }
 
     fn leaders_hand(&self) -> Option<&Hand> {
@@ -202,7 +223,13 @@ impl Router {
     ) {
         self.company = company;
         self.sites.review(now, company.slow, distance);
-        let blamed = self.blamed_before(self.me);
+        self.repair.review(now);
+        self.review_route(now);
+        for hand in self.hands.values_mut() {
+            (hand.neighbours.queueing, hand.wants.flat_spread) =
+                (company.queueing, company.farthest + company.queueing);
+        }
+        let blamed = self.misses.blamed();
         for hand in self.hands.values_mut() {
             if self.leader == Some(hand.author) || hand.author == self.me {
                 self.bench.review(now, hand.newest_plan(), blamed);
@@ -314,7 +341,8 @@ impl Router {
 
     /// Of the authors that do not lead, whoever holds the most makes room.
     fn make_room(&mut self) {
-        while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > ALL_PIECES_BYTES_MAX {
+        let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.bytes);
+        while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > room {
             let rank = |hand: &&mut Hand| {
                 let bytes = hand.sheddable_bytes();
                 (bytes > 0 && self.leader != Some(hand.author), bytes)
@@ -365,16 +393,15 @@ impl Router {
         self.carries()
     }
 
-    /// `cut` signs the pieces.
-    pub fn deal(
-        &mut self,
-        now: Time,
-        parcel: Parcel,
-        cut: impl FnOnce(Label, Vec<u8>) -> Vec<Bytes>,
-        outbox: &mut Outbox,
-    ) {
-        let hand = self.hands.get_mut(&self.me).expect("preparing made a plan");
-        let plan = hand.newest_plan().clone();
+    /// The parcel leaves once the [next job](Self::next_job) has cut it.
+    pub fn deal(&mut self, now: Time, parcel: Parcel) {
+        let is_flat = self.flat.holds(now) && !self.company.is_dated;
+        let route = if is_flat {
+            Route::Flat(self.leader.filter(|&leader| leader != self.me))
+        } else {
+            Route::Circles
+        };
+        let plan = self.own_plan().expect("preparing made a plan").clone();
         self.dealt += 1;
         let label = Label {
             author: self.me,
@@ -383,11 +410,9 @@ impl Router {
             plan: plan.number,
             serial: self.dealt,
         };
-        let contents = parcel.contents(now, &mut self.abridger);
-        let (parcel_bytes, pieces) = (contents.len(), cut(label, contents));
-        hand.keep_own(now, label, parcel_bytes, &pieces);
-        self.make_room();
-        outbox.push(Output::Deal(Box::new(Deal { label, parcel, plan, pieces })));
+        self.coding
+            .deals
+            .push((Deal { label, parcel, plan, pieces: Vec::new(), route }, !self.company.is_dated));
     }
 
     pub fn take_plan(&mut self, from: ValidatorId, plan: Plan) {
@@ -407,31 +432,37 @@ impl Router {
         frames
     }
 
-    /// Checks a piece, passes it on if that is this validator's turn, and returns the parcel that it completes.
-    /// A proposal's batches are left out, and wait for [`Self::take_batches`].
+    /// Checks a piece, and passes it on if that is this validator's turn. True if its parcel can now be rebuilt.
     pub fn take_piece(
         &mut self,
         now: Time,
-        (from, piece, frame): (ValidatorId, &Piece, &[u8]),
+        from: ValidatorId,
+        piece: &PieceFrame,
         epochs: &EpochChain,
         outbox: &mut Outbox,
-    ) -> Result<Option<Parcel>, Offence> {
+    ) -> Result<bool, Offence> {
         let Label { author, epoch, .. } = piece.label;
         // A batch outlasts the epoch in which it was dealt, but a key that has been replaced speaks for nobody.
         let is_past = epoch < epochs.current().config.number;
         let key = |signers: &Signers| signers.key_of(author).ok().copied();
         let has_same_key = || epochs.signers(epoch).is_ok_and(|then| key(&then) == key(epochs.current()));
         if author == self.me || !epochs.current().committee().has(author) || (is_past && !has_same_key()) {
-            return Ok(None);
+            return Ok(false);
         }
         let Some(hand) = self.hands.get_mut(&author).filter(|hand| hand.has_plan_of(&piece.label)) else {
             if !is_past {
-                self.early.keep(from, piece.label, frame);
+                self.early.keep(from, piece.label, piece.frame);
             }
-            return Ok(None);
+            return Ok(false);
         };
         let bytes = hand.bytes();
-        let taken = hand.take_piece(now, (from, piece, frame), epochs, outbox);
+        let taken = hand.take_piece(now, from, piece, epochs, outbox);
+        if let Some(held) = hand.parcel(piece.label.serial).filter(|_| taken == Ok(true)) {
+            self.repair.note_parcel(held.shape.parcel_bytes, held.is_flat);
+            if held.helper == Some(from) {
+                self.repair.note_success(from);
+            }
+        }
         if hand.bytes() > bytes {
             self.make_room();
         }
@@ -439,7 +470,7 @@ impl Router {
     }
 
     /// Whether the piece can add nothing to its parcel.
-    pub fn is_spare(&self, piece: &Piece) -> bool {
+    pub fn is_spare(&self, piece: &PieceFrame) -> bool {
         self.hands.get(&piece.label.author).is_some_and(|hand| hand.is_spare(piece))
     }
 
@@ -457,44 +488,16 @@ impl Router {
         }
     }
 
-    /// Asks for the parcels that have stayed short of pieces.
-    pub fn mend(&mut self, now: Time, trip_to: impl Fn(ValidatorId) -> Duration, outbox: &mut Outbox) {
-        let is_slow = self.company.slow.contains(self.me);
-        let by = Time(0) + (now - Time(0)).saturating_sub(self.leeway());
-        for hand in self.hands.values_mut().filter(|hand| hand.due().is_some_and(|due| due <= by)) {
-            let is_leaders = self.leader == Some(hand.author);
-            let counts = !is_slow && (is_leaders || self.busy.contains(hand.author));
-            let missed = hand.ask(by, trip_to(hand.author), counts, outbox);
-            self.parcels_missed += missed;
-            if counts && !self.misses.blamed().is_empty() {
-                self.last_blamed = Some(now);
-            }
-            self.last_missed = (is_leaders && missed > 0).then_some(now).or(self.last_missed);
-        }
-        for hand in self.hands.values_mut() {
-            if hand.judge(now, &mut self.misses) && !self.misses.blamed().is_empty() {
-                self.last_blamed = Some(now);
-            }
-        }
-    }
-
-    /// Answers with as many pieces as `from` is short of, and only with ones that were received as they are.
-    pub fn serve(&mut self, now: Time, from: ValidatorId, label: Label, held: &[bool], outbox: &mut Outbox) {
-        let pieces =
-            self.hands.get_mut(&label.author).into_iter().flat_map(|hand| hand.answer(from, label, held));
-        let rate = AUTHOR_BYTES_PER_SECOND.min(AUTHOR_TOTAL_BYTES_PER_SECOND / self.committee.size() as f64);
-        for frame in pieces {
-            let price = Duration::from_secs_f64(frame.len() as f64 / rate);
-            if label.author == self.me && !self.mending[from.index()].try_charge(now, price, MENDING_BURST) {
-                return;
-            }
-            outbox.send_frame([from].into_iter().collect(), Lane::Batches, frame);
-        }
-    }
-
     /// Fills in the router's part of this validator's heartbeat to `peer`.
-    pub fn report(&self, peer: ValidatorId, heartbeat: &mut Heartbeat) {
+    pub fn report(&self, now: Time, peer: ValidatorId, heartbeat: &mut Heartbeat) {
         (heartbeat.dealt, heartbeat.blamed) = (self.dealt, self.blamed_before(peer));
+        // A validator is not its own relay, so naming itself can mean something else.
+        heartbeat.blamed.remove(self.me);
+        if !self.company.is_dated
+            && self.hands.get(&peer).is_some_and(|hand| hand.wants_flat() || self.repair.is_overrun(now))
+        {
+            heartbeat.blamed.insert(self.me);
+        }
     }
 
     /// The relays to blame before `peer`. A busy origin hears only of its own pieces. A leader that deals badly could
@@ -506,6 +509,10 @@ impl Router {
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat) {
         self.bench.take_blame(from, heartbeat.blamed);
+        self.wanting_flat.remove(from);
+        if heartbeat.blamed.contains(from) {
+            self.wanting_flat.insert(from);
+        }
         let is_served = |hand: &&mut Hand| hand.newest_plan().circle_of(self.me).is_some();
         if let Some(hand) = self.hands.get_mut(&from).filter(is_served) {
             hand.expect(now, heartbeat.dealt);
@@ -520,15 +527,6 @@ impl Router {
         }
     }
 
-    pub fn due(&self) -> Option<Time> {
-        self.hands.values().filter_map(Hand::due).min().map(|due| due + self.leeway())
-    }
-
-    /// What a slow machine lacks probably waits in its own queues, which an answer would only lengthen.
-    fn leeway(&self) -> Duration {
-        if self.company.slow.contains(self.me) { PIECE_PATIENCE } else { Duration::ZERO }
-    }
-
     /// Whether the leader or a busy origin counts on this validator as a relay.
     pub fn is_relay(&self) -> bool {
         let authors =
@@ -540,7 +538,7 @@ impl Router {
     /// Whether pieces of the leader's or a busy origin's are expected.
     pub fn awaits_pieces(&self) -> bool {
         let mut hands = self.busy.iter().chain(self.leader).filter_map(|author| self.hands.get(&author));
-        hands.any(|hand| hand.due().is_some())
+        self.coding.bytes > 0 || hands.any(|hand| hand.asking_due().is_some())
     }
 
     pub fn has_blamed_lately(&self, now: Time) -> bool {
@@ -548,6 +546,6 @@ impl Router {
     }
 
     pub fn bytes(&self) -> usize {
-        self.early.bytes() + self.hands.values().map(Hand::bytes).sum::<usize>()
+        self.early.bytes() + self.coding.bytes + self.hands.values().map(Hand::bytes).sum::<usize>()
     }
 }

@@ -28,6 +28,8 @@ pub struct Sites {
     close_at: Vec<Time>,
     /// For each validator, the hub of the site that serves it.
     homes: Vec<ValidatorId>,
+    /// For each two hubs, the round trip between them.
+    distances: BTreeMap<(ValidatorId, ValidatorId), Duration>,
     next_review: Time,
 }
 
@@ -39,6 +41,7 @@ impl Sites {
             close_at: vec![Time(0); committee.numbers()],
             homes: hubs.clone(),
             hubs,
+            distances: BTreeMap::new(),
             next_review: Time(0),
         }
     }
@@ -81,6 +84,20 @@ impl Sites {
             let nearest = hosts.filter_map(|hub| Some((distance(hub, stray)?, hub))).min();
             self.homes[stray.index()] = nearest.map_or(stray, |(_, hub)| hub);
         }
+        // With more sites than this there are no circles.
+        let hubs =
+            if hubs.len() * 2 > self.committee.size() + strays.len() * 2 { &[][..] } else { &hubs[..] };
+        let pairs = hubs.iter().flat_map(|&one| hubs.iter().map(move |&other| (one, other)));
+        self.distances = pairs.filter_map(|pair| Some((pair, distance(pair.0, pair.1)?))).collect();
+    }
+
+    fn between(&self, one: ValidatorId, other: ValidatorId) -> Duration {
+        let [one, other] = [one, other].map(|member| self.homes[member.index()]);
+        if one == other {
+            Duration::ZERO
+        } else {
+            self.distances.get(&(one, other)).copied().unwrap_or(Duration::MAX)
+        }
     }
 
     /// The circles of the `live` for a plan of `author`'s, or none if relays would save little.
@@ -112,9 +129,23 @@ impl Sites {
             }
         }
         if self.committee.size() < VALIDATORS_MIN || circles.len() * 2 > live.len() {
-            Vec::new()
-        } else {
-            circles
+            return Vec::new();
+        }
+        self.choose_dealers(&mut circles, author);
+        circles
+    }
+
+    /// Puts first the circle nearest to the `author` that has enough relays to deal.
+    fn choose_dealers(&self, circles: &mut [Circle], author: ValidatorId) {
+        let most = circles.iter().map(|circle| circle.relays.len()).max().unwrap_or(0);
+        let is_able = |circle: &Circle| {
+            circle.can_deal_to(circles.len() - 1)
+                && circle.relays.len() * 2 >= most
+                && !circle.relays.contains(&author)
+        };
+        let able = (0..circles.len()).filter(|&place| is_able(&circles[place]));
+        if let Some(place) = able.min_by_key(|&place| self.between(author, circles[place].relays[0])) {
+            circles[..=place].rotate_right(1);
         }
     }
 }

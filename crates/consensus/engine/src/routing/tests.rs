@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use super::*;
-use crate::tuning::{PIECE_PATIENCE, RELAY_PATIENCE};
-use crate::wire::{BatchNumber, LadenNote, Shape, WireNote};
-use crate::{Recipient, ms};
+use crate::tuning::{BLAME_PATIENCE, PIECE_PATIENCE, RELAY_PATIENCE};
+use crate::wire::{BatchNumber, LadenNote, Lane, Piece, Shape, WireNote};
+use crate::{Output, Recipient, ms};
 
 const VALIDATORS: usize = 49;
 const SITES: u16 = 5;
@@ -27,8 +27,12 @@ fn site(validator: ValidatorId) -> u16 {
     validator.0 % SITES
 }
 
-fn key_of(validator: ValidatorId) -> SecretKey {
+pub(super) fn key_of(validator: ValidatorId) -> SecretKey {
     TestNetwork::new(1, 1, 0).key(TestKey::Validator(validator))
+}
+
+fn label_of(plan: &Plan, serial: u64) -> Label {
+    Label { author: LEADER, start: plan.start, epoch: plan.epoch, plan: plan.number, serial }
 }
 
 impl Network {
@@ -57,10 +61,10 @@ impl Network {
         let distance = |one, other| Some(ms(if site(one) == site(other) { 2 } else { 70 }));
         for member in all.iter() {
             let mut heartbeat = Heartbeat::default();
-            self.routers[member.index()].report(LEADER, &mut heartbeat);
+            self.routers[member.index()].report(self.now, LEADER, &mut heartbeat);
             self.routers[member.index()].review(
                 self.now,
-                Company { live: all, voters: all, sound: all, ..Company::default() },
+                Company { live: all, voters: all, sound: all, helpers: all, ..Company::default() },
                 distance,
             );
             if member != LEADER {
@@ -90,13 +94,7 @@ impl Network {
             (Outbox::default(), self.epoch(), &mut self.routers[LEADER.index()]);
         assert!(router.prepare(self.now, epoch, &proposal, &mut outbox));
         let note = WireNote { proposals: vec![proposal.clone()], ..WireNote::default() };
-        let cut = |label, contents| Piece::cut(self.epochs.network(), &self.key, label, contents);
-        router.deal(
-            self.now,
-            Parcel::Note(LadenNote { note, mark: None, batches: vec![batch.clone()] }),
-            cut,
-            &mut outbox,
-        );
+        router.deal(self.now, Parcel::Note(LadenNote { note, mark: None, batches: vec![batch.clone()] }));
         let rebuilt = self.carry(LEADER, outbox);
         for member in rebuilt.iter() {
             let carried = self.routers[member.index()].take_batches(&proposal);
@@ -111,8 +109,7 @@ impl Network {
         switchyard_crypto::HashDomain::new("noise").expand(&[], &mut noise);
         let (router, batch) = (&mut self.routers[origin.index()], Batch::new(noise.into()).unwrap());
         assert!(router.prepare_batch(self.now, epoch, &mut outbox));
-        let cut = |label, contents| Piece::cut(self.epochs.network(), &key_of(origin), label, contents);
-        router.deal(self.now, Parcel::Batch(batch, BatchNumber(1)), cut, &mut outbox);
+        router.deal(self.now, Parcel::Batch(batch, BatchNumber(1)));
         self.carry(origin, outbox)
     }
 
@@ -130,7 +127,8 @@ impl Network {
         rebuilt.into_iter().collect()
     }
 
-    fn carry(&mut self, from: ValidatorId, outbox: Outbox) -> ValidatorSet {
+    fn carry(&mut self, from: ValidatorId, mut outbox: Outbox) -> ValidatorSet {
+        code(&mut self.routers[from.index()], self.now, &self.epochs, &mut outbox).unwrap();
         let (mut under_way, mut rebuilt) = (VecDeque::from([(from, outbox)]), ValidatorSet::default());
         while let Some((from, outbox)) = under_way.pop_front() {
             for (to, frame) in sends(from, outbox) {
@@ -143,9 +141,8 @@ impl Network {
                         router.follow(Some(from), epoch);
                     }
                     Message::Piece(_) if self.withholders.contains(from) => {}
-                    Message::Piece(piece) => {
-                        let taken =
-                            router.take_piece(self.now, (from, &piece, &frame), &self.epochs, &mut outbox);
+                    Message::Piece(_) => {
+                        let taken = take(router, self.now, (from, &frame), &self.epochs, &mut outbox);
                         assert!(taken.unwrap().is_none() || rebuilt.insert(to));
                     }
                     Message::Lacking { label, held } => {
@@ -161,13 +158,7 @@ impl Network {
 
     /// Gives validator 0 a frame from validator 5.
     fn offer(&mut self, frame: &[u8]) -> Result<Option<Parcel>, Offence> {
-        let Ok(Message::Piece(piece)) = Message::decode(frame) else { return Ok(None) };
-        self.routers[0].take_piece(
-            self.now,
-            (ValidatorId(5), &piece, frame),
-            &self.epochs,
-            &mut Outbox::default(),
-        )
+        take(&mut self.routers[0], self.now, (ValidatorId(5), frame), &self.epochs, &mut Outbox::default())
     }
 
     fn cut(&self, serial: u64, contents: Vec<u8>) -> Vec<Bytes> {
@@ -176,7 +167,34 @@ impl Network {
     }
 }
 
-fn sends(from: ValidatorId, mut outbox: Outbox) -> Vec<(ValidatorId, Bytes)> {
+/// Runs the router's next job, and returns the last parcel that it rebuilds.
+pub(super) fn code(
+    router: &mut Router,
+    now: Time,
+    epochs: &EpochChain,
+    outbox: &mut Outbox,
+) -> Result<Option<Parcel>, Offence> {
+    let me = router.me;
+    let Some(job) = router.next_job(now, || (*epochs.network(), key_of(me))) else { return Ok(None) };
+    router.take_coded(now, job.finish(), outbox).pop().transpose().map(|last| last.map(|(_, parcel)| parcel))
+}
+
+pub(super) fn take(
+    router: &mut Router,
+    now: Time,
+    (from, frame): (ValidatorId, &[u8]),
+    epochs: &EpochChain,
+    outbox: &mut Outbox,
+) -> Result<Option<Parcel>, Offence> {
+    let Some(piece) = PieceFrame::read(frame) else { return Ok(None) };
+    if router.take_piece(now, from, &piece, epochs, outbox)? {
+        code(router, now, epochs, outbox)
+    } else {
+        Ok(None)
+    }
+}
+
+pub(super) fn sends(from: ValidatorId, mut outbox: Outbox) -> Vec<(ValidatorId, Bytes)> {
     let mut outputs = Vec::new();
     outbox.drain_into(&mut outputs);
     let of = |output| match output {
@@ -198,8 +216,7 @@ fn a_large_note_that_opens_a_round_reaches_everybody_for_little_more_than_one_co
     let (epoch, router) = (network.epoch(), &mut network.routers[LEADER.index()]);
     assert!(router.open(network.now, epoch, Round(3), &mut outbox));
     let note = WireNote { body: vec![1; 90_000], ..WireNote::default() };
-    let cut = |label, contents| Piece::cut(network.epochs.network(), &network.key, label, contents);
-    router.deal(network.now, Parcel::Note(LadenNote { note, ..LadenNote::default() }), cut, &mut outbox);
+    router.deal(network.now, Parcel::Note(LadenNote { note, ..LadenNote::default() }));
     assert_eq!(network.carry(LEADER, outbox).len(), VALIDATORS - 1);
     assert!(network.sent_bytes[LEADER.index()] < 2 * 90_000);
 }
@@ -210,6 +227,10 @@ fn every_piece_fits_a_packet() {
     for bytes in [1, 2, 1_259, 1_260, 5_000, 28_001, 140_000, limits::PROPOSAL_BYTES_MAX + (64 << 10)] {
         let frames = network.cut(1, vec![1; bytes]);
         assert_eq!(frames.len(), Shape::of(bytes).unwrap().pieces);
+        let (shape, label) = (Shape::new(bytes, true).unwrap(), PieceFrame::read(&frames[0]).unwrap().label);
+        let tiered = Piece::cut_to(network.epochs.network(), &network.key, label, shape, vec![1; bytes]);
+        assert!(tiered.iter().all(|frame| frame.len() == shape.frame_bytes()));
+        let frames = [frames, tiered].concat();
         assert!(frames.iter().all(|frame| frame.len() <= Lane::Pieces.frame_bytes_max()), "{bytes} bytes");
     }
 }
@@ -231,7 +252,7 @@ fn an_origins_batch_reaches_everybody_for_under_twice_its_bytes_and_the_leader_s
     let leaders_plan = network.routers[0].plan().cloned();
     network.sent_bytes.fill(0);
     (0..20).for_each(|_| assert_eq!(network.deal_batch(ORIGIN, 60_000).len(), VALIDATORS - 1));
-    assert!(network.sent_bytes[ORIGIN.index()] < 20 * 60_000 * 3 / 2, "{:?}", network.sent_bytes);
+    assert!(network.sent_bytes[ORIGIN.index()] < 20 * 60_000 * 19 / 10, "{:?}", network.sent_bytes);
     assert_eq!(network.sent_bytes[LEADER.index()], 0);
     assert_eq!(network.routers[0].plan().cloned(), leaders_plan);
 }
@@ -316,28 +337,32 @@ fn sixteen_withholders_are_made_up_for_by_asking_until_they_are_benched() {
 }
 
 #[test]
-fn relays_are_blamed_only_for_pieces_that_are_still_missing_a_while_after_the_asking() {
-    for (lateness, is_blamed) in [(RELAY_PATIENCE / 2, false), (RELAY_PATIENCE, true)] {
+fn relays_are_blamed_only_for_pieces_that_are_still_missing_a_while_after_the_first() {
+    let shape = Shape::of(100_000).unwrap();
+    for (lateness, is_blamed) in [(BLAME_PATIENCE, false), (BLAME_PATIENCE + RELAY_PATIENCE, true)] {
         let mut network = Network::new();
         network.deal(1);
         let (frames, plan) = (network.cut(2, vec![0; 100_000]), network.routers[0].plan().unwrap().clone());
-        let own = plan.circle_of(ValidatorId(0)).unwrap();
-        let relay = |index| plan.piece_relay(own, 2, index, frames.len());
-        let (router, asked, outbox) =
-            (&mut network.routers[0], network.now + PIECE_PATIENCE, &mut Outbox::default());
-        for (now, are_late) in [(network.now, false), (asked + lateness, true)] {
-            router.mend(now.min(asked), |_| ms(70), outbox);
-            router.mend(now, |_| ms(70), outbox);
+        let (own, label) = (plan.circle_of(ValidatorId(0)).unwrap(), label_of(&plan, 2));
+        let relay = |index| plan.piece_relay(own, &label, index, &shape);
+        for (wait, are_late) in [(Duration::ZERO, false), (lateness, true)] {
+            network.now = network.now + wait;
+            network.routers[0].mend(network.now, |_| ms(70), &mut Outbox::default());
             let is_due = |index: &usize| plan.circles[own].relays[1..5].contains(&relay(*index)) == are_late;
             for index in (0..frames.len()).filter(is_due) {
-                let Ok(Message::Piece(piece)) = Message::decode(&frames[index]) else { unreachable!() };
-                let from =
-                    plan.piece_relay(if relay(index) == router.me { 0 } else { own }, 2, index, frames.len());
-                router.take_piece(now, (from, &piece, &frames[index]), &network.epochs, outbox).ok();
+                let from = plan.piece_relay(
+                    if relay(index) == ValidatorId(0) { 0 } else { own },
+                    &label,
+                    index,
+                    &shape,
+                );
+                let outbox = &mut Outbox::default();
+                take(&mut network.routers[0], network.now, (from, &frames[index]), &network.epochs, outbox)
+                    .ok();
             }
         }
-        router.mend(asked + RELAY_PATIENCE, |_| ms(70), outbox);
-        assert_eq!((router.parcels_missed, !router.misses.blamed().is_empty()), (1, is_blamed));
+        network.routers[0].mend(network.now + RELAY_PATIENCE, |_| ms(70), &mut Outbox::default());
+        assert_eq!(!network.routers[0].misses.blamed().is_empty(), is_blamed);
     }
 }
 
@@ -387,16 +412,16 @@ fn only_a_piece_of_the_newest_parcel_puts_off_the_asking() {
 
 /// Whom a member of the second circle blames, if each relay passes on `percent` of its pieces.
 fn blamed_among(plan: &Plan, percent: impl Fn(ValidatorId) -> u64) -> ValidatorSet {
-    const PIECES: usize = 120;
+    let shape = Shape::of(120_000).unwrap();
     let (mut misses, mut dice) = (Misses::default(), 1_u64);
     let mut passes = |relay| {
         dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         (dice >> 33) % 100 < percent(relay)
     };
     for serial in 1..=40 {
-        let comes =
-            |index| [0, 1].into_iter().all(|hop| passes(plan.piece_relay(hop, serial, index, PIECES)));
-        misses.note(plan, 1, serial, &(0..PIECES).map(comes).collect::<Vec<_>>());
+        let route = |index| [0, 1].map(|hop| plan.piece_relay(hop, &label_of(plan, serial), index, &shape));
+        let routes = (0..shape.first).map(route).map(|route| (route, route.into_iter().all(&mut passes)));
+        misses.note(Time(serial * 100_000), &Vec::from_iter(routes));
     }
     misses.blamed()
 }
@@ -465,20 +490,95 @@ fn the_author_mends_a_parcel_once_for_each_circle() {
 }
 
 #[test]
-fn a_beggar_gets_one_copy_from_its_mender_and_one_from_the_author() {
-    let (mut network, beggar) = (Network::new(), ValidatorId(10));
-    network.deal(28_000);
-    let label = Label { author: LEADER, start: 1, epoch: network.epoch(), plan: 1, serial: 1 };
-    network.sent_bytes.fill(0);
-    for _ in 0..5 {
+fn a_beggar_gets_one_copy_from_each_peer_and_all_beggars_together_half_of_what_is_dealt() {
+    const PARCELS: usize = 200;
+    let (mut network, helper) = (Network::new(), ValidatorId(0));
+    let mut beg = |beggars: std::ops::Range<u16>| {
+        network.deal_batch(ORIGIN, 28_000);
+        let label = Label {
+            author: ORIGIN,
+            ..label_of(
+                network.routers[ORIGIN.index()].own_plan().unwrap(),
+                network.routers[ORIGIN.index()].dealt,
+            )
+        };
         network.now = network.now + ms(100);
+        network.review();
         let mut outbox = Outbox::default();
-        outbox.send(Recipient::Others, &Message::Lacking { label, held: Vec::new() });
-        network.carry(beggar, outbox);
+        for beggar in beggars.cycle().take(80).map(ValidatorId) {
+            network.routers[helper.index()].serve(network.now, beggar, label, &[], &mut outbox);
+        }
+        sends(helper, outbox).iter().map(|(_, frame)| frame.len()).sum::<usize>()
+    };
+    let copy = beg(10..11);
+    assert!((28_000..35_000).contains(&copy), "{copy}");
+    // They first use up what they have saved.
+    (0..10).for_each(|_| _ = beg(10..26));
+    let given: usize = (0..PARCELS).map(|_| beg(10..26)).sum();
+    assert!((PARCELS * 28_000 * 4 / 10..PARCELS * 28_000 * 6 / 10).contains(&given), "{given}");
+    assert!(network.routers[helper.index()].repair.is_overrun(network.now));
+}
+
+#[test]
+fn no_third_of_the_relays_holds_too_many_flat_pieces() {
+    let mut network = Network::new();
+    network.deal(1);
+    let plan = network.routers[0].plan().unwrap();
+    for serial in 20..300 {
+        let (shape, mut counts) = (Shape::new(serial * 1_100, true).unwrap(), [0; VALIDATORS]);
+        let relay = |index| plan.piece_relay(0, &label_of(plan, serial as u64), index, &shape);
+        plan.flat_pieces(&shape).for_each(|index| counts[relay(index).index()] += 1);
+        counts.sort_unstable();
+        assert!(counts[..33].iter().sum::<usize>() >= shape.needed, "{shape:?}");
     }
-    network.sent_bytes[beggar.index()] = 0;
-    let copies: Vec<_> = network.sent_bytes.iter().filter(|bytes| **bytes > 0).collect();
-    assert!(copies.len() == 2 && copies.iter().all(|bytes| **bytes < 35_000), "{:?}", network.sent_bytes);
+}
+
+#[test]
+fn a_site_with_too_few_relays_has_the_nearest_one_deal() {
+    let mut network = Network::new();
+    let router = &mut network.routers[ORIGIN.index()];
+    let all = router.company.live;
+    router.company.live = all.iter().filter(|&its| site(its) != site(ORIGIN) || its.0 < 10).collect();
+    assert!(router.prepare_batch(
+        network.now,
+        network.epochs.current().config.number,
+        &mut Outbox::default()
+    ));
+    assert_ne!(site(router.own_plan().unwrap().circles[0].relays[0]), site(ORIGIN));
+}
+
+#[test]
+fn nothing_has_tiers_while_a_peer_speaks_wire_version_8_and_all_is_still_mended() {
+    let mut network = Network::new();
+    network.routers.iter_mut().for_each(|router| router.company.is_dated = true);
+    network.withholders = (10..26).map(ValidatorId).collect();
+    for serial in 1..=5 {
+        let unaided = network.deal_batch(ORIGIN, 28_000).len();
+        assert!(!network.routers[0].hands[&ORIGIN].parcel(serial).unwrap().shape.is_tiered());
+        assert_eq!(unaided + network.mend().len() + network.mend().len(), VALIDATORS - 1);
+    }
+}
+
+#[test]
+fn a_piece_is_read_in_place_exactly_if_it_decodes() {
+    let frame = Network::new().cut(1, vec![7; 3]).remove(0);
+    let changes = (0..frame.len()).flat_map(|place| [0, 1, 2, 15, 255].map(|byte| (place, byte)));
+    let changed = changes.map(|(place, byte)| [&frame[..place], &[byte], &frame[place + 1..]].concat());
+    for frame in changed.chain((0..frame.len()).map(|end| frame[..end].to_vec())) {
+        let read = PieceFrame::read(&frame).map(
+            |PieceFrame { label, size, signature, index, path, data, .. }| {
+                Message::Piece(Box::new(Piece {
+                    label,
+                    size,
+                    signature,
+                    index,
+                    path: path.into(),
+                    data: data.to_vec().into(),
+                }))
+            },
+        );
+        assert_eq!(read, Message::decode(&frame).ok().filter(|its| matches!(its, Message::Piece(_))));
+    }
 }
 
 #[test]
@@ -541,10 +641,9 @@ fn a_flood_of_pieces_with_no_plan_pushes_out_only_its_senders() {
     let plan = Plan { number: 99, ..Plan::clone(network.routers[0].plan().unwrap()) };
     let label = Label { author: LEADER, start: plan.start, epoch: plan.epoch, plan: plan.number, serial: 9 };
     let frame = Piece::cut(network.epochs.network(), &network.key, label, vec![0; 1_000]).remove(0);
-    let Ok(Message::Piece(piece)) = Message::decode(&frame) else { panic!("not a piece") };
     let (router, flooder) = (&mut network.routers[0], ValidatorId(3));
     for from in std::iter::once(LEADER).chain([flooder; 2_000]) {
-        router.take_piece(Time(0), (from, &piece, &frame), &network.epochs, &mut Outbox::default()).unwrap();
+        take(router, Time(0), (from, &frame), &network.epochs, &mut Outbox::default()).unwrap();
     }
     router.take_plan(LEADER, Plan { number: 98, ..plan.clone() });
     assert!(router.follow(Some(LEADER), label.epoch).is_empty(), "any short plan has them all read again");

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use switchyard_crypto::{Context, Purpose};
 use switchyard_types::*;
 
-use crate::wire::{Label, Piece, SignedMark};
+use crate::wire::SignedMark;
 
 /// Older slots are closed, rather than remembered.
 const REMEMBERED_PER_KIND_MAX: usize = 512;
@@ -84,8 +84,8 @@ impl Guard {
     }
 
     /// A parcel binds its author to nothing, so it needs no record.
-    pub fn cut_parcel(&self, label: Label, contents: Vec<u8>) -> Vec<bytes::Bytes> {
-        Piece::cut(&self.network, &self.key, label, contents)
+    pub fn parcel_signer(&self) -> (NetworkId, SecretKey) {
+        (self.network, self.key.clone())
     }
 
     pub fn has_signed(&self, signed: &SignedMark) -> bool {

@@ -7,26 +7,41 @@
 
 use std::borrow::Cow;
 
-use switchyard_types::Build;
 use switchyard_types::link::Recipient;
+use switchyard_types::{Build, ValidatorId};
 
-use crate::Output;
+use super::Piece;
 use crate::peers::Peers;
+use crate::{Output, Route};
 
 const HEARTBEAT: &[u8] = &[3];
 const TRIAL_HEARTBEAT: &[u8] = b"\xf0trial";
+
+/// The first wire version whose parcels have tiers.
+pub const TIERS_WIRE_MIN: u16 = 9;
 
 fn is_trial(wire: u16) -> bool {
     Build::TRIAL.is_some_and(|trial| wire >= trial.wire.newest)
 }
 
-/// Appends `output`, with any frame in the version of the link that it takes.
+/// Appends `output`, with any frame in the version of the link that it takes. A piece that the link's version lacks is lost.
 pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
     if let Output::Send { to: Recipient::One(peer), frame, .. } = &mut output
         && peers[*peer].wire.is_some_and(is_trial)
         && let Some(fields) = frame.strip_prefix(HEARTBEAT)
     {
         *frame = [TRIAL_HEARTBEAT, fields].concat().into();
+    }
+    let cannot_read = |peer: ValidatorId, frame: &[u8]| {
+        peers[peer].wire.is_some_and(|wire| wire < TIERS_WIRE_MIN)
+            && Piece::shape_in(frame).is_some_and(|shape| shape.is_tiered())
+    };
+    match &mut output {
+        Output::Send { to: Recipient::One(peer), frame, .. } if cannot_read(*peer, frame) => return,
+        Output::Deal(deal) if deal.sends().any(|(dealer, frame)| cannot_read(dealer, frame)) => {
+            deal.route = Route::Nowhere
+        }
+        _ => {}
     }
     outputs.push(output);
 }

@@ -76,8 +76,9 @@ mod tests {
     #[test]
     fn any_pieces_rebuild_a_parcel_if_there_are_enough() {
         let noise = HashDomain::new("noise");
-        for bytes in [1, 2, 1_200, 1_300, 3_000, 4_700, 20_001, 130_000, 600_000] {
-            let (shape, mut contents) = (Shape::of(bytes).unwrap(), vec![0; bytes]);
+        let lengths = [1, 2, 1_200, 1_300, 3_000, 4_700, 20_001, 130_000, 600_000];
+        for (bytes, is_tiered) in lengths.into_iter().flat_map(|bytes| [(bytes, false), (bytes, true)]) {
+            let (shape, mut contents) = (Shape::new(bytes, is_tiered).unwrap(), vec![0; bytes]);
             noise.expand(&[], &mut contents);
             let coded = encode(shape, contents.clone()).unwrap();
             for draw in 0..20 {

@@ -9,34 +9,20 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use switchyard_crypto::{Context, HashDomain, Purpose, hash_each};
-use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
+use switchyard_types::limits::PROPOSAL_BYTES_MAX;
 use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
 use super::abridging::Abridged;
 use super::packing::{EXPANSION_MAX, pack, unpack};
-use super::{Abridger, BatchNumber, Message, SignedMark, ToldKeys, WireNote, erasure};
+use super::shape::{NOTE_BYTES_MAX, PARCEL_BYTES_MAX};
+use super::{Abridger, BatchNumber, Message, PieceFrame, Shape, SignedMark, ToldKeys, WireNote, erasure};
 
 const STRIPS: usize = 8;
 const STRIP_BYTES: usize = PIECE_FRAME_BYTES.div_ceil(STRIPS).next_multiple_of(64);
 const STRIP: HashDomain = HashDomain::new("switchyard 3 strip");
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
-/// A piece's frame, without its path and its data.
-const WRAPPING_BYTES: usize = 109;
-/// Holds the largest note of the largest network.
-const NOTE_BYTES_MAX: usize = 224 << 10;
-/// Abridging adds seven bytes to a submission that it cannot shorten, and none has under 112.
-const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + PROPOSAL_BYTES_MAX / 16 + NOTE_BYTES_MAX;
-/// A batch takes this much of an unpacked parcel for its length and its place in the proposal.
-const CARRIED_BYTES_MIN: usize = 42;
-/// What a batch takes in memory beside its bytes.
-const BATCH_OVERHEAD_BYTES: usize = size_of::<Batch>() + 32;
-/// Parity covers two of ten relays. The two pieces on top make a small parcel as safe from loss as a large one.
-const DATA_PER_PARITY: usize = 4;
-const PARITY_MIN: usize = 2;
-/// Beyond so many pieces it is half as dense. The load is then high, and every packet costs processor time.
-const DENSE_DATA_MAX: usize = 32;
 
 /// Half a digest. Forging a piece takes a second preimage. A collision would only let the author give different
 /// parcels to different validators, which it can do anyway.
@@ -89,47 +75,14 @@ pub struct Label {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Piece {
     pub label: Label,
-    pub parcel_bytes: u32,
+    /// The parcel's [`Shape::size`].
+    pub size: u32,
     pub signature: Signature,
     pub index: u16,
     /// From the leaf upward.
     pub path: Vec<Node>,
     /// Comes last, so it is also the end of the frame.
     pub data: Bytes,
-}
-
-/// How a parcel of some length is cut.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shape {
-    pub parcel_bytes: usize,
-    pub needed: usize,
-    pub pieces: usize,
-    pub data_bytes: usize,
-    depth: usize,
-}
-
-impl Shape {
-    /// None if no parcel has this length.
-    pub fn of(parcel_bytes: usize) -> Option<Self> {
-        let at_depth = |depth: usize| {
-            let room = (PIECE_FRAME_BYTES - WRAPPING_BYTES - depth * size_of::<Node>()) / 2 * 2;
-            let needed = parcel_bytes.div_ceil(room);
-            let pieces = needed + PARITY_MIN + (needed + needed.min(DENSE_DATA_MAX)) / (2 * DATA_PER_PARITY);
-            let data_bytes = parcel_bytes.div_ceil(needed).next_multiple_of(2);
-            (pieces <= 1 << depth).then_some(Self { parcel_bytes, needed, pieces, data_bytes, depth })
-        };
-        (1..=PARCEL_BYTES_MAX).contains(&parcel_bytes).then(|| (1..).find_map(at_depth))?
-    }
-
-    fn unpacked_bytes_max(&self) -> usize {
-        PARCEL_BYTES_MAX.min(self.parcel_bytes * EXPANSION_MAX)
-    }
-
-    /// The most that such a parcel's batches take in memory.
-    pub fn batch_bytes_max(&self) -> usize {
-        let unpacked = self.unpacked_bytes_max();
-        unpacked + PROPOSAL_BATCHES_MAX.min(unpacked / CARRIED_BYTES_MIN) * BATCH_OVERHEAD_BYTES
-    }
 }
 
 fn node(domain: HashDomain, bytes: &[u8]) -> Node {
@@ -153,14 +106,24 @@ fn branch(pair: [Node; 2]) -> Node {
     node(BRANCH, pair.as_flattened())
 }
 
-fn signed_bytes(label: Label, parcel_bytes: u32, root: Node) -> Vec<u8> {
-    encode(&(label, parcel_bytes, root))
+fn signed_bytes(label: Label, size: u32, root: Node) -> Vec<u8> {
+    encode(&(label, size, root))
 }
 
 impl Piece {
-    /// Cuts `contents`, which must have a [`Shape`], and returns the frames of its pieces.
+    /// Cuts `contents`, which must have a [`Shape`], and returns the frames of its pieces. They have only a first tier.
     pub fn cut(network: &NetworkId, key: &SecretKey, label: Label, contents: Vec<u8>) -> Vec<Bytes> {
         let shape = Shape::of(contents.len()).expect("a proposal and its batches fit a parcel");
+        Self::cut_to(network, key, label, shape, contents)
+    }
+
+    pub fn cut_to(
+        network: &NetworkId,
+        key: &SecretKey,
+        label: Label,
+        shape: Shape,
+        contents: Vec<u8>,
+    ) -> Vec<Bytes> {
         let coded = Bytes::from(erasure::encode(shape, contents).expect("the shape suits the code"));
         let data = coded.chunks(shape.data_bytes).map(|its| coded.slice_ref(its)).collect();
         Self::sign_all(network, key, label, shape, data)
@@ -180,30 +143,37 @@ impl Piece {
             (level.len() > 1).then(|| level.as_chunks().0.iter().copied().map(branch).collect())
         };
         let levels: Vec<_> = std::iter::successors(Some(leaves), above).collect();
-        let parcel_bytes = shape.parcel_bytes as u32;
-        let signed = signed_bytes(label, parcel_bytes, levels[shape.depth][0]);
+        let size = shape.size();
+        let signed = signed_bytes(label, size, levels[shape.depth][0]);
         let signature = key.sign(&Context::new(Purpose::Parcel, network), &signed);
         let frame = |(index, data): (usize, Bytes)| {
             let path = (0..shape.depth).map(|level| levels[level][(index >> level) ^ 1]).collect();
-            let piece = Self { label, parcel_bytes, signature, index: index as u16, path, data };
+            let piece = Self { label, size, signature, index: index as u16, path, data };
             Message::Piece(Box::new(piece)).encode()
         };
         data.into_iter().enumerate().map(frame).collect()
     }
 
+    /// The shape that a frame states, if it is a piece's.
+    pub fn shape_in(frame: &[u8]) -> Option<Shape> {
+        Shape::of_size(PieceFrame::read(frame)?.size)
+    }
+}
+
+impl PieceFrame<'_> {
     /// The shape and the root that the piece claims. None if it fits no parcel.
     pub fn claim(&self) -> Option<(Shape, Node)> {
-        let (shape, index) = (Shape::of(self.parcel_bytes as usize)?, usize::from(self.index));
+        let (shape, index) = (Shape::of_size(self.size)?, usize::from(self.index));
         let climb = |below, (level, &beside): (usize, &Node)| {
             branch(if index >> level & 1 == 0 { [below, beside] } else { [beside, below] })
         };
         (index < shape.pieces && self.path.len() == shape.depth && self.data.len() == shape.data_bytes)
-            .then(|| (shape, self.path.iter().enumerate().fold(leaf(&self.data), climb)))
+            .then(|| (shape, self.path.iter().enumerate().fold(leaf(self.data), climb)))
     }
 
     #[must_use]
     pub fn is_signed(&self, network: &NetworkId, signer: &PublicKey, root: Node) -> bool {
-        let signed = signed_bytes(self.label, self.parcel_bytes, root);
+        let signed = signed_bytes(self.label, self.size, root);
         signer.verifies(&Context::new(Purpose::Parcel, network), &signed, &self.signature)
     }
 }
@@ -240,6 +210,17 @@ impl Cover {
 }
 
 impl Parcel {
+    /// About how long it is before it is packed.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Note(LadenNote { note, batches, .. }) => {
+                let note_bytes = borsh::object_length(note).expect("counting cannot fail");
+                note_bytes + batches.iter().map(|batch| batch.bytes().len()).sum::<usize>()
+            }
+            Self::Batch(batch, _) => batch.bytes().len(),
+        }
+    }
+
     /// The bytes that are cut into pieces. Zeros pad them to a fixed part of the batches' length.
     pub fn contents(&self, now: Time, abridger: &mut Abridger) -> Vec<u8> {
         let (cover, batches) = match self {
@@ -258,10 +239,14 @@ impl Parcel {
         contents
     }
 
-    /// `frames` has a place for each piece. If those that are there were checked, an error is the author's fault.
+    /// `frame` gives each piece's frame, if it has come. If those were checked, an error is the author's fault.
     /// There is no parcel if it needs a key that has not been told.
-    pub fn rebuild(shape: Shape, frames: &[Option<Bytes>], keys: &mut ToldKeys) -> io::Result<Option<Self>> {
-        let data = |index: usize| frames[index].as_ref().map(|its| &its[its.len() - shape.data_bytes..]);
+    pub fn rebuild<'a>(
+        shape: Shape,
+        frame: impl Fn(usize) -> Option<&'a [u8]>,
+        keys: &mut ToldKeys,
+    ) -> io::Result<Option<Self>> {
+        let data = |index: usize| frame(index).map(|its| &its[its.len() - shape.data_bytes..]);
         let contents = erasure::decode(shape, data).map_err(io::Error::other)?;
         let mut unpacked = &unpack(&mut &contents[..], PARCEL_BYTES_MAX)?[..];
         let cover = Cover::deserialize_reader(&mut io::Read::take(&mut unpacked, NOTE_BYTES_MAX as u64))?;

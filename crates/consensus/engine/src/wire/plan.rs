@@ -1,7 +1,11 @@
 //! An author's word on who passes its pieces to whom. A leader's plan routes the votes too.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
+
+use super::{Label, Shape, Tier};
 
 /// A dealer passes its pieces to so many other circles at most, for each dealer that there is.
 const CIRCLES_PER_DEALER_MAX: usize = 2;
@@ -26,7 +30,7 @@ pub struct Plan {
     /// It holds for the votes on this round's proposals beyond this sequence.
     pub round: Round,
     pub after: Sequence,
-    /// The first is the author's own, and its relays are the *dealers*. With none, everything goes directly.
+    /// The first is at or near the author's site, and its relays are the *dealers*. With none, everything goes directly.
     pub circles: Vec<Circle>,
 }
 
@@ -45,7 +49,7 @@ impl Circle {
         self.relays.len() >= DEALERS_MIN && circles <= self.relays.len() * CIRCLES_PER_DEALER_MAX
     }
 
-    /// Who gets from the author the pieces of a parcel that the circle lacks.
+    /// Under wire version 8, who gets from the author the pieces of a parcel that the circle lacks.
     pub fn mender(&self, serial: u64) -> ValidatorId {
         self.vote_relay(Sequence(serial))
     }
@@ -63,8 +67,7 @@ impl Plan {
     /// thus cannot load one validator with more than a few copies of its parcels.
     pub(super) fn is_sound(&self) -> bool {
         let mut named = ValidatorSet::default();
-        let mut members = self.circles.iter().flat_map(Circle::members);
-        members.all(|member| named.insert(member))
+        self.members().all(|member| named.insert(member))
             && self.circles.iter().all(|its| its.relays.len() >= its.rest.len().max(1))
     }
 
@@ -77,12 +80,37 @@ impl Plan {
         self.circles.iter().position(|circle| circle.members().any(|its| its == member))
     }
 
-    /// Who passes on piece `index` of so many `pieces` within a circle. Each relay has one run of pieces, so that
-    /// they can share a packet, and the runs fall differently for each parcel, so that blame can tell relays apart.
-    pub fn piece_relay(&self, circle: usize, serial: u64, index: usize, pieces: usize) -> ValidatorId {
+    /// Who passes piece `index` to the members of a circle.
+    ///
+    /// Within a circle, each relay has one run of each tier, so that they can share a system call. The runs fall differently for each tier and
+    /// parcel, so that no relay depends on one dealer, and blame can tell them apart.
+    pub fn piece_relay(&self, circle: usize, label: &Label, index: usize, shape: &Shape) -> ValidatorId {
+        let tier = shape.tier_of(index);
+        let (pieces, salt) = (shape.pieces_of(tier), if tier == Tier::Flat { 0 } else { circle });
+        let mixed = ((label.serial << 12) + ((tier as usize) << 10 | salt) as u64)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let offset = ((mixed ^ (mixed >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 40) as usize;
+        if tier == Tier::Flat {
+            return self.flat_relay(label.author, offset, index - pieces.start);
+        }
         let relays = &self.circles[circle].relays;
-        let mixed = ((serial << 12) + circle as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let offset = (mixed ^ (mixed >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 40;
-        relays[(index * relays.len() / pieces + offset as usize) % relays.len()]
+        relays[((index - pieces.start) * relays.len() / pieces.len() + offset) % relays.len()]
+    }
+
+    /// All members but the author take turns, in an order that `offset` picks. So no choice of liars gets much over its share.
+    fn flat_relay(&self, author: ValidatorId, offset: usize, turn: usize) -> ValidatorId {
+        const PRIMES: [usize; 8] = [1031, 1033, 1039, 1049, 1051, 1061, 1063, 1069];
+        let lists = || self.circles.iter().flat_map(|circle| [&circle.relays, &circle.rest]);
+        let others = lists().map(|list| list.len() - usize::from(list.contains(&author))).sum::<usize>();
+        let place = (turn * PRIMES[(offset >> 16) % PRIMES.len()] + offset) % others.max(1);
+        lists().flatten().copied().filter(|&member| member != author).nth(place).unwrap_or(author)
+    }
+
+    pub fn flat_pieces(&self, shape: &Shape) -> Range<usize> {
+        shape.flat_pieces(self.members().count().saturating_sub(1))
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = ValidatorId> {
+        self.circles.iter().flat_map(Circle::members)
     }
 }

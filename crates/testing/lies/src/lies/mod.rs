@@ -56,7 +56,7 @@ pub use pad::Pad;
 pub use panel::{Gerrymander, WithholdPrepares};
 pub use parrot::Parrot;
 pub use pieces::{Beg, Echo, FalsePlan, Misdeal, ShortDeal};
-pub use relay::{DeadRelay, FickleRelay, ForgingRelay};
+pub use relay::{DeadRelay, FickleRelay, ForgingRelay, LateRelay, SelectiveRelay, TricklingRelay};
 pub use shy::Shy;
 pub use silent::Silent;
 pub use slow::Slow;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::Deal;
-use switchyard_engine::wire::{Abridger, Circle, Label, Lane, Message, Parcel, Piece, Plan, Shape};
+use switchyard_engine::wire::{Abridger, Circle, Label, Lane, Message, Parcel, Piece, Plan};
 use switchyard_types::*;
 
 use super::{Lie, Metronome};
@@ -109,11 +109,10 @@ impl Lie for Misdeal {
                 *batch = Batch::new(bytes.into()).expect("it is as long as the true one");
             }
         }
-        let Ok(Message::Piece(first)) = Message::decode(&deal.pieces[0]) else { return false };
-        let shape = Shape::of(first.parcel_bytes as usize).expect("it has been cut");
+        let shape = Piece::shape_in(&deal.pieces[0]).expect("it has been cut");
         let mut contents = rival.contents(pen.now, &mut Abridger::default());
         contents.resize(shape.parcel_bytes, 0);
-        let rivals = Piece::cut(&pen.network, &pen.key, deal.label, contents);
+        let rivals = Piece::cut_to(&pen.network, &pen.key, deal.label, shape, contents);
         let mix = |pair: (&Bytes, Bytes)| pen.dice.pick(&[pair.0.clone(), pair.1]);
         let mut pieces: Vec<_> = deal.pieces.iter().zip(rivals).map(mix).collect();
         if pen.dice.percent(70) {

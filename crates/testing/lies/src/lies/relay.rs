@@ -7,11 +7,15 @@ use switchyard_engine::wire::{Message, Piece};
 use switchyard_types::*;
 
 use super::Lie;
+use crate::Dice;
 use crate::pen::Pen;
 
 /// Well under the share of its pieces for which a relay is benched.
 const MISSED_PERCENT: u32 = 30;
 const DELAY_MAX: Duration = Duration::from_millis(150);
+/// Two such hops stay just within the time after which a missing piece counts against its relays.
+const LATENESS: Duration = Duration::from_millis(35);
+const TRICKLE: Duration = Duration::from_millis(80);
 const PIECES_KEPT: usize = 256;
 
 /// Whether the liar only passes this on. Its own parcels have been opened by now.
@@ -52,6 +56,42 @@ impl Lie for FickleRelay {
     }
 }
 
+/// All liars starve the same validators, who are too few to be believed, and say the same of the honest relays.
+pub struct SelectiveRelay;
+
+impl Lie for SelectiveRelay {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], mut message: Message) {
+        if let Message::Heartbeat(heartbeat) = &mut message {
+            heartbeat.blamed = pen.cast.honest;
+        }
+        if !is_relayed(&message) {
+            return pen.send(to, &message);
+        }
+        let starved = Dice::new(pen.cast.plot).sample(pen.honest(), pen.cast.committee.liars_max());
+        pen.send(&Vec::from_iter(to.iter().copied().filter(|peer| !starved.contains(peer))), &message);
+    }
+}
+
+/// Passes everything on, but late.
+pub struct LateRelay;
+
+impl Lie for LateRelay {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
+        pen.send_after(if is_relayed(&message) { LATENESS } else { Duration::ZERO }, to, &message);
+    }
+}
+
+/// Spaces out the pieces of a parcel, for as long as each peer may be waiting for more.
+pub struct TricklingRelay;
+
+impl Lie for TricklingRelay {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
+        let delay =
+            if matches!(message, Message::Piece(_)) { pen.dice.up_to(TRICKLE) } else { Duration::ZERO };
+        pen.send_after(delay, to, &message);
+    }
+}
+
 /// Alters what it passes on, or plays back something old, and sends that ahead of the truth or in its place.
 #[derive(Default)]
 pub struct ForgingRelay {
@@ -77,7 +117,7 @@ impl ForgingRelay {
             3 => piece.label.author = ValidatorId(pen.dice.pick(&[0, 1, pen.cast.me.0, u16::MAX])),
             4 => piece.index ^= 1,
             5 => piece.signature = old.signature,
-            _ => piece.parcel_bytes = pen.dice.pick(&[0, piece.parcel_bytes - 1, u32::MAX]),
+            _ => piece.size = pen.dice.pick(&[0, piece.size - 1, u32::MAX]),
         }
     }
 }

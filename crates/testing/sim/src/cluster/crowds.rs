@@ -92,6 +92,10 @@ pub struct Figures {
     pub usage: Usage,
     /// As the median validator has counted them.
     pub view_changes: u64,
+    /// The most that one honest machine has sent.
+    pub busiest_bytes: u64,
+    /// How long each large batch took to reach a quorum of honest validators, in order.
+    pub spreads: Vec<Duration>,
     /// What the mean honest validator has counted, by name.
     pub view_change_reasons: BTreeMap<String, f64>,
     pub wasted_bytes: BTreeMap<String, f64>,
@@ -213,6 +217,8 @@ impl Cluster {
         };
         let (before, counted) = (view_changes(self), counters(self));
         self.usage = Usage::default();
+        self.sent_bytes.clear();
+        self.spread.times.clear();
         self.crowds.iter_mut().for_each(|paying| paying.tally = Tally::default());
         self.run_for(span);
         let mut tallies = Vec::from_iter(self.crowds.iter_mut().map(|paying| mem::take(&mut paying.tally)));
@@ -220,6 +226,10 @@ impl Cluster {
         let mut changes = view_changes(self);
         changes.iter_mut().zip(before).for_each(|(count, before)| *count = count.saturating_sub(before));
         changes.sort_unstable();
+        let honest = self.sent_bytes.iter().filter(|(machine, _)| self.is_honest(**machine));
+        let busiest_bytes = honest.map(|(_, bytes)| *bytes).max().unwrap_or(0);
+        let mut spreads = mem::take(&mut self.spread.times);
+        spreads.sort_unstable();
         let (validators, counters) = (self.setup.validators, counters(self));
         let mean = |family: fn(&Counters) -> &ByCause| {
             let mut means = BTreeMap::<String, f64>::new();
@@ -234,6 +244,8 @@ impl Cluster {
             means
         };
         Figures {
+            busiest_bytes,
+            spreads,
             span,
             usage: self.usage,
             view_changes: changes[validators / 2],

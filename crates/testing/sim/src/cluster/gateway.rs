@@ -254,6 +254,9 @@ impl Cluster {
     pub(super) fn hand_over(&mut self, machine: MachineId, batch: Verified<Batch>) {
         self.log(Detail::Events, format_args!("{machine} is given batch {}", Brief(&batch.id().digest)));
         self.process(machine).gateway.door.use_room(batch.bytes().len());
+        if self.is_limited() {
+            self.spread.begin(self.now(), batch.id());
+        }
         self.give(machine, Input::Submit(batch));
     }
 

@@ -55,6 +55,7 @@ impl Cluster {
                     batches.into_iter().map(|batch| self.checks.verdict(&self.network_id, batch)).collect();
                 self.give(machine, Input::Checked { job, verdicts });
             }
+            Job::Code(job) => self.give(machine, job.run()),
             Job::Serve { peer, request } => {
                 let Served { frames, read_bytes } = self.process(machine).reader.serve(&request);
                 self.give(machine, Input::Served { peer, frames, read_bytes });
@@ -130,9 +131,17 @@ impl Cluster {
             Output::Deal(deal) => self.deal(machine, &deal),
             Output::Send { to, lane, frame } => self.send(machine, to, lane, frame),
             Output::Check { job, batches } if self.is_limited() => {
+                if self.is_honest(machine) {
+                    let quorum = self.witness.chain.epochs().current().quorum();
+                    self.spread.reach(self.now(), &batches, quorum);
+                }
                 self.work_on(machine, Thread::Verifier, &batches.clone(), Job::Check { job, batches })
             }
             Output::Check { job, batches } => self.start_job(machine, Job::Check { job, batches }),
+            Output::Code(job) if self.is_limited() => {
+                self.work_on(machine, Thread::Verifier, &[], Job::Code(job))
+            }
+            Output::Code(job) => self.start_job(machine, Job::Code(job)),
             Output::Serve { peer, request } => self.start_job(machine, Job::Serve { peer, request }),
             Output::Ledger(job) => {
                 match &job {

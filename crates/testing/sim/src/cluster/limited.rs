@@ -158,6 +158,7 @@ impl Cluster {
             let cost = costs.of_frame(frame.len(), packets);
             self.limited(machine).unpaid += cost;
             self.usage.bytes_by_lane[label.lane as usize] += frame.len() as u64;
+            *self.sent_bytes.entry(machine).or_default() += frame.len() as u64;
             self.launch(
                 Time(0) + through,
                 (machine, to),

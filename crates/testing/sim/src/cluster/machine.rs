@@ -131,6 +131,7 @@ pub(super) enum Job {
     Log,
     Chores,
     Download(DownloadInput),
+    Code(Box<switchyard_engine::CodeJob>),
     Check {
         job: u64,
         batches: Vec<Batch>,

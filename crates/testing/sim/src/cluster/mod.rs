@@ -15,6 +15,7 @@ mod members;
 mod programs;
 mod progress;
 mod schemers;
+mod spread;
 mod theft;
 mod wires;
 
@@ -173,6 +174,9 @@ pub struct Cluster {
     /// By machine, with room for twins. Empty on unlimited hardware.
     downlinks: Vec<Downlink>,
     usage: Usage,
+    /// By machine, since the last measurement began.
+    sent_bytes: BTreeMap<MachineId, u64>,
+    spread: spread::Spread,
     agenda: Agenda<Event>,
     trace: Option<Trace>,
 }
@@ -210,6 +214,8 @@ impl Cluster {
             checks: Default::default(),
             downlinks: setup.hardware.map(downlinks).unwrap_or_default(),
             usage: Usage::default(),
+            sent_bytes: BTreeMap::new(),
+            spread: Default::default(),
             agenda: Agenda::new(),
             setup,
             genesis,

@@ -176,7 +176,7 @@ fn mutate_piece(dice: &mut Dice, piece: &mut Piece) {
         0 => nudge(dice, &mut piece.label.serial),
         1 => nudge(dice, &mut piece.label.epoch.0),
         2 => piece.index = dice.pick(&[0, piece.index ^ 1, u16::MAX]),
-        3 => piece.parcel_bytes = dice.pick(&[0, piece.parcel_bytes ^ 1, 2 << 20, u32::MAX]),
+        3 => piece.size = dice.pick(&[0, piece.size ^ 1, piece.size ^ 1 << 31, 2 << 20, u32::MAX]),
         4 => piece.path.resize(dice.below(70), Default::default()),
         _ => piece.data.truncate(dice.below(piece.data.len() + 1)),
     }

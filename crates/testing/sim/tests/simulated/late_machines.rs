@@ -119,11 +119,16 @@ fn liars_that_stall_a_panel_delay_few_payments() {
     expect_prompt_among_liars(Kind::WithholdPrepares);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the liars delay payments")]
 fn liars_that_stop_relaying_delay_few_payments() {
     expect_prompt_among_liars(Kind::DeadRelay);
+}
+
+#[test]
+fn liars_that_relay_late_or_only_to_some_delay_few_payments() {
+    [Kind::SelectiveRelay, Kind::LateRelay, Kind::TricklingRelay]
+        .into_iter()
+        .for_each(expect_prompt_among_liars);
 }
 
 /// How much longer the p99 is in the three seconds in which a starved leader is found out and makes way.

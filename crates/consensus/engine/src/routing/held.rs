@@ -1,0 +1,254 @@
+//! The pieces of one parcel, and a relay's part in passing them on.
+//!
+//! A relay passes on the first tier at once, and keeps its part of the reserve. Its neighbours get much the same pieces as it
+//! does. So if no more come and the circle is still short, each relay passes on its share of what is lacking. Nobody has to
+//! ask, or to know which relay has failed, and a calm circle is sent no reserve at all.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use switchyard_types::*;
+
+use super::ration::PARCEL_COST_BYTES;
+use crate::voting::outbox::Outbox;
+use crate::wire::{Circle, Frames, Label, Lane, Node, Plan, Shape, Tier};
+
+/// However many relays fail, one sends its circle no more than so many copies of a parcel. Other circles make up the rest.
+const COPIES_MAX: usize = 2;
+/// A circle is sent so many more pieces than it seems to lack, since not every relay has a reserve.
+const MARGIN: usize = 2;
+/// A parcel's pieces are expected to come at least this fast.
+const BYTES_PER_SECOND_MIN: f64 = 10e6;
+
+/// How long a parcel's pieces may take to pass a line.
+pub fn line_time(shape: &Shape) -> Duration {
+    Duration::from_secs_f64(shape.parcel_bytes as f64 / BYTES_PER_SECOND_MIN)
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    is_checked: bool,
+    /// It has come from the validator that the plan names.
+    came: bool,
+    is_in_reserve: bool,
+}
+
+/// One validator's place in the plan of a parcel.
+#[derive(Clone, Copy)]
+pub struct Seat<'a> {
+    pub me: ValidatorId,
+    pub plan: &'a Plan,
+    pub circle: usize,
+    pub patience: Duration,
+    /// The relays that have lately passed on their pieces.
+    pub active: ValidatorSet,
+}
+
+pub struct Held {
+    pub label: Label,
+    pub shape: Shape,
+    pub root: Node,
+    pub signature: Signature,
+    /// The author has signed another parcel for this serial, so no further signature is worth checking.
+    pub has_rival: bool,
+    pub since: Time,
+    pub frames: Frames,
+    marks: Vec<Mark>,
+    /// Of the pieces that have been checked.
+    pub count: usize,
+    /// Its flat tier has been dealt.
+    pub is_flat: bool,
+    /// Those who have asked for it.
+    pub askers: ValidatorSet,
+    /// Once it is rebuilt, and until the proposal has room for them.
+    pub batches: Option<(ProposalId, Vec<Batch>)>,
+    /// What the circle's relays have passed on.
+    shared: usize,
+    /// Who was last asked for it, and what helpers have sent.
+    pub helper: Option<ValidatorId>,
+    repaired: usize,
+    /// What this validator has passed on to its circle, and what it will as soon as it can.
+    passed: usize,
+    owed: usize,
+    rounds: usize,
+    /// When it will next look whether its circle is short.
+    pub review: Option<Time>,
+}
+
+impl Seat<'_> {
+    pub fn circle(&self) -> &Circle {
+        &self.plan.circles[self.circle]
+    }
+
+    /// Only those who do their own part get the reserve. Otherwise a third of idle relays would add half to the others' load.
+    fn recipients(&self, author: ValidatorId, is_reserve: bool) -> ValidatorSet {
+        let Circle { relays, rest } = self.circle();
+        let relays = relays.iter().filter(|&&relay| !is_reserve || self.active.contains(relay));
+        relays.chain(rest).copied().filter(|&member| member != self.me && member != author).collect()
+    }
+
+    /// The most pieces of the reserve that it may pass on, or none if it is no relay.
+    pub fn reserve_max(&self, shape: &Shape) -> usize {
+        let Circle { relays, rest } = self.circle();
+        let neighbours = relays.len() + rest.len() - 1;
+        match shape.has_reserve() && neighbours > 0 && relays.contains(&self.me) {
+            true => (COPIES_MAX * shape.needed / neighbours).min(shape.needed) + MARGIN,
+            false => 0,
+        }
+    }
+}
+
+impl Held {
+    /// It has room for so many frames.
+    pub fn new(
+        now: Time,
+        label: Label,
+        shape: Shape,
+        (root, signature): (Node, Signature),
+        room: usize,
+    ) -> Self {
+        Self {
+            label,
+            shape,
+            root,
+            signature,
+            has_rival: false,
+            since: now,
+            frames: Frames::new(shape, room),
+            marks: vec![Mark::default(); shape.pieces],
+            count: 0,
+            is_flat: false,
+            askers: ValidatorSet::default(),
+            batches: None,
+            shared: 0,
+            helper: None,
+            repaired: 0,
+            passed: 0,
+            owed: 0,
+            rounds: 0,
+            review: None,
+        }
+    }
+
+    /// What it counts for, which includes the pieces that have yet to come.
+    pub fn bytes(&self) -> usize {
+        let batches = if self.batches.is_some() { self.shape.batch_bytes_max() } else { 0 };
+        PARCEL_COST_BYTES + self.frames.room_bytes() + size_of_val(&self.marks[..]) + batches
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.count >= self.shape.needed
+    }
+
+    pub fn has(&self, index: usize) -> bool {
+        self.marks.get(index).is_some_and(|mark| mark.is_checked)
+    }
+
+    pub fn held(&self) -> Vec<bool> {
+        self.marks.iter().map(|mark| mark.is_checked).collect()
+    }
+
+    /// The tier that should have come whole, as each piece's index and whether it has come as planned.
+    pub fn came(&self, plan: &Plan) -> impl Iterator<Item = (usize, bool)> {
+        let dealt =
+            if self.is_flat { plan.flat_pieces(&self.shape) } else { self.shape.pieces_of(Tier::First) };
+        dealt.map(|index| (index, self.marks[index].came))
+    }
+
+    /// Then it has cost everybody twice as much.
+    pub fn came_both_ways(&self) -> bool {
+        self.is_flat && self.shared > self.shape.needed / 2
+    }
+
+    /// Notes that a flat piece has come as planned. No reserve is needed then.
+    pub fn note_flat(&mut self, index: usize) {
+        (self.marks[index].came, self.is_flat, self.review) = (true, true, None);
+    }
+
+    /// Takes a new piece that has been checked. Once the parcel is whole, it keeps only what it may have to pass on.
+    pub fn keep(&mut self, index: usize, frame: &[u8], is_duty: bool) {
+        if is_duty || !self.is_whole() {
+            self.frames.keep(index, frame);
+        }
+        self.marks[index].is_checked = true;
+        self.count += 1;
+    }
+
+    /// Notes that a piece has come from the neighbour that should bring it, whether or not it is true or new. True if a
+    /// reserve or a helper has been drawn on for nothing.
+    pub fn note_shared(&mut self, now: Time, index: usize, seat: Seat) -> bool {
+        let is_new = !std::mem::replace(&mut self.marks[index].came, true);
+        if is_new {
+            self.shared += 1;
+            self.await_more(now, seat);
+        }
+        is_new && self.shared + self.repaired > self.shape.first
+    }
+
+    /// The same for a piece from the helper that was asked.
+    pub fn note_repaired(&mut self) -> bool {
+        self.repaired += 1;
+        self.shared + self.repaired > self.shape.first && self.repaired <= self.shape.needed
+    }
+
+    /// Passes on a piece of which this validator is the relay, or puts it in reserve.
+    pub fn relay(&mut self, now: Time, index: usize, frame: &[u8], seat: Seat, outbox: &mut Outbox) {
+        self.marks[index].came = true;
+        let is_owed = self.owed > 0 && self.shared < self.shape.needed + MARGIN;
+        if index < self.shape.first || is_owed {
+            self.owed -= usize::from(index >= self.shape.first);
+            (self.shared, self.passed) = (self.shared + 1, self.passed + 1);
+            outbox.send_frame(
+                seat.recipients(self.label.author, index >= self.shape.first),
+                Lane::Pieces,
+                &Bytes::copy_from_slice(frame),
+            );
+        } else {
+            self.marks[index].is_in_reserve = true;
+        }
+        self.await_more(now, seat);
+    }
+
+    /// Pieces that keep coming put off the first review, but a liar's trickle cannot do so for long.
+    fn await_more(&mut self, now: Time, seat: Seat) {
+        if self.shared >= self.shape.needed || self.is_flat {
+            self.review = None;
+        } else if self.rounds == 0 && seat.reserve_max(&self.shape) > 0 {
+            self.review = Some(now.min(self.since + line_time(&self.shape)) + seat.patience);
+        }
+    }
+
+    /// Passes on this relay's share of what its circle lacks.
+    pub fn release(&mut self, now: Time, seat: Seat, outbox: &mut Outbox) {
+        let (relays, lacking) =
+            (&seat.circle().relays, self.shape.needed.saturating_sub(self.shared) + MARGIN);
+        // Each rounds its share in its own way.
+        let sharers =
+            (relays.iter().filter(|&&relay| seat.active.contains(relay)).count() + 1).min(relays.len());
+        let rank = relays.iter().position(|&relay| relay == seat.me).unwrap_or(0);
+        let turn = (rank + self.rounds + self.label.serial as usize % relays.len()) % relays.len();
+        let share = (lacking + sharers * turn / relays.len()) / sharers;
+        let most = seat.reserve_max(&self.shape).max(self.shape.first.div_ceil(relays.len()) + MARGIN);
+        self.owed = share.min(most.saturating_sub(self.passed));
+        self.rounds += 1;
+        for index in self.shape.pieces_of(Tier::Reserve) {
+            if self.owed > 0
+                && std::mem::take(&mut self.marks[index].is_in_reserve)
+                && let Some(frame) = self.frames.get(index).map(Bytes::copy_from_slice)
+            {
+                (self.owed, self.shared, self.passed) = (self.owed - 1, self.shared + 1, self.passed + 1);
+                outbox.send_frame(seat.recipients(self.label.author, true), Lane::Pieces, &frame);
+            }
+        }
+        // What is still owed leaves as it comes.
+        let has_more = self.passed < most && self.owed == 0 && self.shared < self.shape.needed;
+        self.review = has_more.then(|| now + seat.patience * self.rounds as u32);
+    }
+
+    /// As many pieces as one is short of who has `held` those, as far as they are here.
+    pub fn answer<'a>(&'a self, held: &'a [bool]) -> impl Iterator<Item = &'a [u8]> {
+        let short = self.shape.needed.saturating_sub(held.iter().filter(|is_held| **is_held).count());
+        let lacking = (0..self.shape.pieces).filter(|&index| held.get(index) != Some(&true));
+        lacking.filter_map(|index| self.frames.get(index)).take(short)
+    }
+}

@@ -1,0 +1,78 @@
+//! Reading and keeping pieces with no allocation for each.
+
+use borsh::BorshDeserialize;
+use switchyard_types::*;
+
+use super::{Label, Node, Shape};
+
+/// The number of [`super::Message::Piece`].
+const PIECE_KIND: u8 = 15;
+const NOT_KEPT: u16 = u16::MAX;
+
+/// A [`super::Piece`] within its frame.
+#[derive(Clone, Copy, Debug)]
+pub struct PieceFrame<'a> {
+    pub label: Label,
+    pub size: u32,
+    pub signature: Signature,
+    pub index: u16,
+    pub path: &'a [Node],
+    pub data: &'a [u8],
+    pub frame: &'a [u8],
+}
+
+impl<'a> PieceFrame<'a> {
+    /// None unless the frame decodes as a piece.
+    pub fn read(frame: &'a [u8]) -> Option<Self> {
+        let mut rest = frame.strip_prefix(&[PIECE_KIND])?;
+        let (label, size, signature, index, depth): (_, _, _, _, u32) =
+            BorshDeserialize::deserialize(&mut rest).ok()?;
+        let (path, _) = rest.split_off(..(depth as usize).checked_mul(size_of::<Node>())?)?.as_chunks();
+        let data_bytes = u32::deserialize(&mut rest).ok()?;
+        (rest.len() == data_bytes as usize).then_some(Self {
+            label,
+            size,
+            signature,
+            index,
+            path,
+            data: rest,
+            frame,
+        })
+    }
+}
+
+/// Some of one parcel's frames, end to end, within a fixed room.
+#[derive(Clone)]
+pub struct Frames {
+    pub shape: Shape,
+    bytes: Vec<u8>,
+    /// For each piece, which of the frames it is.
+    places: Vec<u16>,
+}
+
+impl Frames {
+    /// It has room for so many.
+    pub fn new(shape: Shape, room: usize) -> Self {
+        Self {
+            shape,
+            bytes: Vec::with_capacity(room * shape.frame_bytes()),
+            places: vec![NOT_KEPT; shape.pieces],
+        }
+    }
+
+    /// The frame must be of this shape. It is dropped if there is no room.
+    pub fn keep(&mut self, index: usize, frame: &[u8]) {
+        if self.bytes.len() + frame.len() <= self.bytes.capacity() {
+            self.places[index] = (self.bytes.len() / frame.len()) as u16;
+            self.bytes.extend_from_slice(frame);
+        }
+    }
+
+    pub fn get(&self, index: usize) -> Option<&[u8]> {
+        self.bytes.chunks(self.shape.frame_bytes()).nth(self.places[index].into())
+    }
+
+    pub fn room_bytes(&self) -> usize {
+        self.bytes.capacity() + size_of_val(&self.places[..])
+    }
+}

@@ -1,0 +1,157 @@
+//! How a parcel of some length is cut into pieces.
+//!
+//! The pieces come in three [tiers](Tier), of which any large enough set rebuilds the parcel. Wire version 8 has only the first.
+
+use std::ops::Range;
+
+use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
+use switchyard_types::link::PIECE_FRAME_BYTES;
+
+use super::Node;
+use super::packing::EXPANSION_MAX;
+
+/// A piece's frame, without its path and its data.
+const WRAPPING_BYTES: usize = 109;
+/// Holds the largest note of the largest network.
+pub(super) const NOTE_BYTES_MAX: usize = 224 << 10;
+/// Abridging adds seven bytes to a submission that it cannot shorten, and none has under 112.
+pub(super) const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + PROPOSAL_BYTES_MAX / 16 + NOTE_BYTES_MAX;
+/// A batch takes this much of an unpacked parcel for its length and its place in the proposal.
+const CARRIED_BYTES_MIN: usize = 42;
+/// What a batch takes in memory beside its bytes.
+const BATCH_OVERHEAD_BYTES: usize = size_of::<switchyard_types::Batch>() + 32;
+
+/// So many spare pieces make a small parcel as safe from a lost packet as a large one.
+const PARITY_MIN: usize = 2;
+/// Without a reserve, parity covers two of ten relays.
+const DATA_PER_PARITY: usize = 4;
+/// Beyond so many pieces it is half as dense. The load is then high, and every packet costs processor time.
+const DENSE_DATA_MAX: usize = 32;
+/// A smaller parcel has no reserve. That would save few packets, and each slow relay would cost it a wait.
+const UNRESERVED_DATA_MAX: usize = 32;
+/// With a reserve, the first tier's parity covers only lost packets.
+const DATA_PER_FIRST_PARITY: usize = 40;
+/// A reserve has so many hundredths of the pieces that are needed. That makes up for three of a circle's relays and dealers.
+const RESERVE_PERCENT: usize = 45;
+/// So many flat pieces are dealt beyond half as many again as are needed, for lost packets and bad luck.
+const FLAT_MARGIN: usize = 6;
+const DATA_PER_FLAT_MARGIN: usize = 32;
+/// The flat tier has up to so many more, since the liars may be those relays that have one piece more than the others.
+const FLAT_ROUNDING_MAX: usize = 10;
+/// Set in a piece's `size` if its parcel has all tiers. Since wire version 9.
+const IS_TIERED: u32 = 1 << 31;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tier {
+    /// A few more pieces than are needed, which go through the dealers and each circle's relays to everybody.
+    First,
+    /// These go the same way, but a relay passes them on only if its circle is short.
+    Reserve,
+    /// Each goes to one validator, which sends it to all others. An author deals these when the circles fail.
+    Flat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub parcel_bytes: usize,
+    pub needed: usize,
+    /// Those of the first tier.
+    pub first: usize,
+    /// Those and the reserve.
+    pub circling: usize,
+    pub pieces: usize,
+    pub data_bytes: usize,
+    pub(super) depth: usize,
+}
+
+fn flat_min(needed: usize) -> usize {
+    needed * 3 / 2 + FLAT_MARGIN + needed / DATA_PER_FLAT_MARGIN
+}
+
+impl Shape {
+    /// The shape with only a first tier. None if no parcel has this length.
+    pub fn of(parcel_bytes: usize) -> Option<Self> {
+        Self::new(parcel_bytes, false)
+    }
+
+    pub fn new(parcel_bytes: usize, is_tiered: bool) -> Option<Self> {
+        let at_depth = |depth: usize| {
+            let room = (PIECE_FRAME_BYTES - WRAPPING_BYTES - depth * size_of::<Node>()) / 2 * 2;
+            let needed = parcel_bytes.div_ceil(room);
+            let [parity, reserve] = match is_tiered && needed > UNRESERVED_DATA_MAX {
+                true => [(needed / DATA_PER_FIRST_PARITY).max(2), (needed * RESERVE_PERCENT).div_ceil(100)],
+                false => [(needed + needed.min(DENSE_DATA_MAX)) / (2 * DATA_PER_PARITY), 0],
+            };
+            let flat = if is_tiered { flat_min(needed) + (needed / 2).min(FLAT_ROUNDING_MAX) } else { 0 };
+            let first = needed + PARITY_MIN + parity;
+            let (circling, pieces) = (first + reserve, first + reserve + flat);
+            let data_bytes = parcel_bytes.div_ceil(needed).next_multiple_of(2);
+            (pieces <= 1 << depth).then_some(Self {
+                parcel_bytes,
+                needed,
+                first,
+                circling,
+                pieces,
+                data_bytes,
+                depth,
+            })
+        };
+        (1..=PARCEL_BYTES_MAX).contains(&parcel_bytes).then(|| (1..).find_map(at_depth))?
+    }
+
+    /// The inverse of [`Self::size`].
+    pub fn of_size(size: u32) -> Option<Self> {
+        Self::new((size & !IS_TIERED) as usize, size & IS_TIERED != 0)
+    }
+
+    /// How a piece states its parcel's shape.
+    pub fn size(&self) -> u32 {
+        self.parcel_bytes as u32 | if self.is_tiered() { IS_TIERED } else { 0 }
+    }
+
+    pub fn is_tiered(&self) -> bool {
+        self.pieces > self.first
+    }
+
+    pub fn has_reserve(&self) -> bool {
+        self.circling > self.first
+    }
+
+    pub fn tier_of(&self, index: usize) -> Tier {
+        match index {
+            _ if index < self.first => Tier::First,
+            _ if index < self.circling => Tier::Reserve,
+            _ => Tier::Flat,
+        }
+    }
+
+    pub fn pieces_of(&self, tier: Tier) -> Range<usize> {
+        match tier {
+            Tier::First => 0..self.first,
+            Tier::Reserve => self.first..self.circling,
+            Tier::Flat => self.circling..self.pieces,
+        }
+    }
+
+    /// The flat pieces that are dealt to so many `relays` in turn. Among up to 48, no third of them holds too many of a large parcel's.
+    pub fn flat_pieces(&self, relays: usize) -> Range<usize> {
+        let liars = relays / 3;
+        let enough = self.needed + liars * self.needed.div_ceil((relays - liars).max(1));
+        self.circling..self.pieces.min(self.circling + enough.max(flat_min(self.needed)))
+    }
+
+    /// All its pieces' frames have this length.
+    pub fn frame_bytes(&self) -> usize {
+        WRAPPING_BYTES + self.depth * size_of::<Node>() + self.data_bytes
+    }
+
+    pub(super) fn unpacked_bytes_max(&self) -> usize {
+        PARCEL_BYTES_MAX.min(self.parcel_bytes * EXPANSION_MAX)
+    }
+
+    /// The most that such a parcel's batches take in memory.
+    pub fn batch_bytes_max(&self) -> usize {
+        let unpacked = self.unpacked_bytes_max();
+        unpacked + PROPOSAL_BATCHES_MAX.min(unpacked / CARRIED_BYTES_MIN) * BATCH_OVERHEAD_BYTES
+    }
+}
