@@ -46,6 +46,7 @@ Each figure is one run among four validators, on a machine that was shared and v
 | Python's payments a second, and proved balances, against release 0.8.0 with 2,000 in flight | 23,700; 29,700 | 32,300; 71,000 |
 
 The 489 bytes are net of the signed submissions that `bench` frees meanwhile, and of memory that it held already. By the sizes of its parts, an open payment takes about 1,000 besides its caller's task.
+On a line of 500 kbit/s, 600 payments at once are now sent once, which ends a known issue.
 Among 16 liars on 49 machines, the clients sent 32,000 and 16,000 copies where they copied most. Most followed a validator's silence.
 
 **The processor time has barely moved,** against targets of 6 and 2 µs. The profile is flat, and no function has over 5% of a write. Its top entries are the first touches of memory that has gone cold during the wait: the caller's task,
