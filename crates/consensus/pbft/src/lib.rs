@@ -7,7 +7,7 @@
 //!    child becomes your tip. Before any child, prepare the view's first tip (6) *again* if it fills the pipeline.
 //!    The leader then waits for its certificate, so failed views cannot lengthen the chain without bound.
 //! 2. **Follow quorums.** A proposal with a prepare quorum in your view may replace a tip that is not beyond
-//!    it. One from a later view takes you into that view. A certificate stands for such a quorum.
+//!    it. One from a later view takes you into that view. A certified proposal of the view counts as having one.
 //!    You may prepare the new tip too, which adds a signer to a quorum and makes no new one.
 //! 3. **Commit.** Commit a proposal only on its prepare quorum in your view and once you hold it. Raise your lock first.
 //!    Commit with it those of its ancestors that were proposed in your view.
@@ -25,24 +25,23 @@
 //!
 //! # Safety
 //!
-//! *One view's prepare quorums lie on one chain.* Take the lowest quorum B that does not descend from some
-//! other, A, at or below it. An honest validator prepared both before B had any quorum, A first. From A its
-//! tip moved only to children (1) and to quorums between the two (2), which descend from A. So B does too.
+//! *A certificate has a quorum above it.* It has an honest signer, who held a prepare quorum of that view for the same
+//! proposal or for a descendant (3). The proposal itself may never get a quorum.
+//!
+//! *One view's prepare quorums lie on one chain.* Take a quorum A, and the quorum B that was the first to form among those
+//! at or above A that do not descend from it. An honest validator prepared both before B had any quorum, A first. From A its
+//! tip moved only to children (1), and forward to older quorums or their certified ancestors (2). Those descend from A,
+//! so B does too.
 //!
 //! *Later views keep what was committed.* Let a quorum commit P in view v. Any quorum of claims for a later
-//! view includes an honest validator that committed P, and so claims P or higher (3, 5). The first tip is
-//! then a prepare quorum no lower than P's (6), which descends from P: by the above if it is of view v, and
-//! by induction on views otherwise. All that honest validators prepare in the view is such a tip, or
-//! descends from one.
-//!
-//! *An ancestor is as good as prepared.* Let P be proposed in the view, and Q be the lowest of its descendants with a quorum. The honest
-//! signers of Q's first quorum reached it child by child, so they had prepared P, under the same panel, unless P had a quorum
-//! already. Both arguments count only honest signers, and whoever commits P claims Q or higher. So they hold for P too.
+//! view includes an honest validator that committed P, and so claims P, a descendant or a lock of a later view (3, 5). The
+//! first tip is then a prepare quorum no lower than that claim (6), which descends from P: by the above if it is of view v,
+//! and by induction on views otherwise. All that honest validators prepare in the view is such a tip, or descends from one.
 //!
 //! The view, tip and lock are in the checkpoint, so a restart changes none of this. Rule 4 is for liveness:
 //! whoever leaves a view holds the complaints that make everyone else leave it too.
 //!
-//! Neither argument asks who proposed anything, so rule 13 changes neither. Nor does it help liars to keep the lead: an heir
+//! No argument asks who proposed anything, so rule 13 changes none. Nor does it help liars to keep the lead: an heir
 //! inherits its predecessor's deadlines, and a view that fails counts against its first leader too. It does not count
 //! against an heir that has only just been named, but against its [`Surety`](switchyard_protocol::Surety).
 //!

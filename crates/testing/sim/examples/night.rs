@@ -18,7 +18,7 @@ const HEADING: &str =
 
 #[derive(Parser)]
 struct Args {
-    /// Kinds of lie joined by `+`, which the victims tell; `kill`, `freeze` or `region` for the leader; `away` for the victims; `noise`; or `calm`.
+    /// Kinds of lie joined by `+`, which the victims tell; `kill`, `freeze`, `region`, `drain`, `starve` or `remote` for the leader; `away` for the victims; `noise`; or `calm`.
     #[arg(required = true)]
     troubles: Vec<String>,
     #[arg(long, default_value = "panel")]
@@ -61,6 +61,12 @@ fn strike(args: &Args, night: &mut Night, trouble: &str, regions: usize) {
         "calm" => {}
         "kill" => cluster.kill(leader),
         "freeze" => cluster.pause(leader),
+        "drain" => cluster.give(leader, switchyard_engine::Input::Drain),
+        "starve" => cluster.rob(leader, Some(Theft::Tenants { share: 0.31 })),
+        "remote" => {
+            let delay = Effect::Delay(Duration::from_millis(20));
+            cluster.impose(Rule::one_way(&[leader], &cluster.others(&[leader]), delay));
+        }
         "region" => (leader % regions..args.validators).step_by(regions).for_each(|its| cluster.pause(its)),
         "away" => victims.iter().for_each(|&victim| cluster.kill(victim)),
         "noise" => {

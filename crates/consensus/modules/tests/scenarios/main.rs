@@ -1,5 +1,6 @@
 //! Scripted scenarios for each module, on a stand-in for the core. The simulator covers the rest.
 
+mod ancestors;
 mod backstop;
 mod every_module;
 mod hotstuff;

@@ -199,7 +199,7 @@ impl Network {
         self.world.cores[index].events.pop_front().or(is_due.then_some(Event::Timer))
     }
 
-    fn deliver(&mut self, Packet { from, to, content }: Packet) {
+    pub fn deliver(&mut self, Packet { from, to, content }: Packet) {
         match content {
             Content::Note(note) => {
                 self.world.cores[to].events.push_back(Event::Note(ValidatorId(from as u16), note))

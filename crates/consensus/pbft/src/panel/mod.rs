@@ -27,15 +27,15 @@
 //!
 //! *A quorum names the true panel.* A panel's quorum has more than f signers, so the first quorum for a proposal
 //! has an honest signer that prepared it again, which is wide, or took it as a child, under rules 7 to 10. That
-//! signer's tip was itself a child taken so, or had a quorum. By induction, all of the proposal's ancestors in the view have true memos,
-//! and each handover among them has a quorum of its old panel (9).
+//! signer's tip was itself a child taken so, or lay at or below an older quorum. By induction on time, all of the proposal's ancestors
+//! in the view have true memos. Each handover among them has an older quorum of its old panel, since the first validator to
+//! take its child held that quorum, or a certificate which could as yet rest on no other (9).
 //!
-//! *One view's prepare quorums lie on one chain.* Take the lowest quorum B that does not descend from some
-//! other, A, at or below it, and the lowest such A. Neither branch has a handover of this view between the fork
-//! and its end: that handover would have a quorum, and would make a lower pair with the other branch. So A and B
-//! have the same panel: the one named by the last handover that they share in the view, or else everyone
-//! (7, 8). Two quorums of one panel share an honest member, which prepared both, A first. From A its tip moved
-//! only to children (1) and to quorums between the two (2), which descend from A. So B does too.
+//! *One view's prepare quorums lie on one chain.* Take the lowest quorum A that has a rival quorum at or above it, and the
+//! rival B that was the first to form. Neither branch has a handover of this view between the fork and its end: that
+//! handover would have a quorum, and would be a lower A or an older B. So A and B have the same panel: the one named by the
+//! last handover that they share in the view, or else everyone (7, 8). Two quorums of one panel share an honest member,
+//! and PBFT's argument goes on from there.
 //!
 //! *Later views keep what was committed.* PBFT's argument stands as it is. It needs only the above, and that a
 //! quorum of seals and a quorum of claims share an honest validator (10).
