@@ -33,6 +33,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A message without a copy](decisions/a-message-without-a-copy.md)
 - [A pace for reads](decisions/a-pace-for-reads.md)
 - [A pace that swung](decisions/a-pace-that-swung.md)
+- [A path for data that a third of the relays cannot narrow](decisions/a-path-that-liars-cannot-narrow.md)
 - [A second path for links that lose packets](decisions/a-second-path.md)
 - [A short genesis](decisions/a-short-genesis.md)
 - [A start applies deltas to a snapshot](decisions/deltas.md)
