@@ -46,7 +46,6 @@ Each figure is one run among four validators, on a machine that was shared and v
 | Python's payments a second, and proved balances, against release 0.8.0 with 2,000 in flight | 23,700; 29,700 | 32,300; 71,000 |
 
 The 489 bytes are net of the signed submissions that `bench` frees meanwhile, and of memory that it held already. By the sizes of its parts, an open payment takes about 1,000 besides its caller's task.
-On a line of 500 kbit/s, 600 payments at once are now sent once, which ends a known issue.
 Among 16 liars on 49 machines, the clients sent 32,000 and 16,000 copies where they copied most. Most followed a validator's silence.
 
 **The processor time has barely moved,** against targets of 6 and 2 µs. The profile is flat, and no function has over 5% of a write. Its top entries are the first touches of memory that has gone cold during the wait: the caller's task,
@@ -69,4 +68,6 @@ The interpreter's thread is still the limit. With 4,000 or 6,000 in flight, it m
 - A liar that answers just enough can hold a payment for up to 6 s beyond the patience, where the old client copied after about 2 s. The bound on liars' delay concerns honest validators, and is unchanged.
 - In a lasting overload, a route changes its stand-in about every 2 s. It copies nothing by that.
 - Nothing fits the reads to a narrow line any more. A flood can have some megabytes in flight, and payments on that line wait behind them. On lines of 2 Mbit/s their p99 rose from 21 to 963 ms, and the pace had not prevented such a rise either.
+- On a line of 500 kbit/s, 600 payments at once were sent once in one run, and too often in five: 1.7 and 4.1 times in the two that we looked at. A test's short copy probably passes the long message that holds the original.
+  Shorter messages, or no verdict while the stream's own bytes are still leaving, are the next things to try.
 - A stand-in must still prove every read, at about ten times the bytes. Cheaper statuses need a joint proof from the validator.
