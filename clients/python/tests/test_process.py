@@ -51,6 +51,18 @@ def test_a_cancelled_call_disturbs_no_other_and_its_bytes_can_be_sent_again(netw
     asyncio.run(scenario())
 
 
+def test_a_call_that_is_cancelled_before_its_loop_has_started_it_sends_nothing(network: Network) -> None:
+    async def scenario() -> None:
+        async with AsyncClient(network) as client:
+            call = client.submit(pay(client, network, Transfer(12, 13, 1)))
+            call.send(None)
+            call.close()
+            assert await client.submit(pay(client, network, Transfer(12, 13, 2)))
+            assert (await client.account(13)).balance == OPENING_BALANCE + 2
+
+    asyncio.run(scenario())
+
+
 def test_threads_share_a_client_and_so_do_their_event_loops(network: Network, client: Client) -> None:
     shared = AsyncClient(network)
 
@@ -194,6 +206,19 @@ def test_after_a_fork_the_child_fails_clearly_and_the_parent_goes_on(folder: Pat
         print(os.wait()[1], client.pay(key, Transfer(8, 9, 2), "parent").outcome, next(feed).transfer.amount)
     """
     assert output_of(text, folder) == ["True"] * 3 + ["0 settled 2"]
+
+
+def test_a_child_gets_the_same_bytes_of_a_submission_that_its_parent_has_yet_to_send(folder: Path) -> None:
+    text = """
+        submission = client.sign(key, Transfer(8, 8, 1))
+        if os.fork() == 0:
+            print(submission.encode().hex())
+            sys.exit()
+        os.wait()
+        print(client.submit(submission).submission.encode().hex())
+    """
+    child, settled = output_of(text, folder)
+    assert child == settled
 
 
 def test_workers_that_are_forked_before_the_first_call_draw_their_own_ids(folder: Path) -> None:

@@ -217,8 +217,12 @@ impl Net {
 
     /// Returns when `testnet` would say that the network is ready.
     pub fn start_all(&mut self) {
-        let network = Network::load(&self.folder.path("")).unwrap();
         self.processes.start_all().unwrap();
+        self.await_running();
+    }
+
+    pub fn await_running(&mut self) {
+        let network = Network::load(&self.folder.path("")).unwrap();
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let client = Client::new(network, Options::default()).unwrap();
             self.processes.wait_ready(&client, PATIENCE).await.unwrap();

@@ -21,6 +21,8 @@ pub struct Calendar {
     pub ahead: Duration,
     /// Files whose every read fails, in processes that start from now on.
     pub unreadable: Vec<String>,
+    /// It stays down when the others start.
+    pub absent: Option<ValidatorId>,
 }
 
 impl Calendar {
@@ -39,7 +41,7 @@ impl Calendar {
         let mut rustc = Command::new("rustc");
         rustc.args(["--edition=2024", "--crate-type=cdylib", "tests/paying/preload.rs", "-o"]);
         assert!(rustc.arg(net.folder.path("preload.so")).status().unwrap().success());
-        Self { net, ahead: Duration::ZERO, unreadable: Vec::new() }
+        Self { net, ahead: Duration::ZERO, unreadable: Vec::new(), absent: None }
     }
 
     pub fn command(&self, line: &str) -> Command {
@@ -69,8 +71,9 @@ impl Calendar {
     }
 
     pub fn start_all(&mut self) {
-        (0..4).for_each(|validator| self.start_one(ValidatorId(validator)));
-        self.net.start_all();
+        let absent = self.absent;
+        (0..4).map(ValidatorId).filter(|one| Some(*one) != absent).for_each(|one| self.start_one(one));
+        self.net.await_running();
     }
 
     pub fn start_one(&mut self, validator: ValidatorId) {

@@ -212,7 +212,8 @@ impl Lane {
             let cause = match error {
                 Error::Refused { cause, .. } => Some(cause),
                 Error::Unknown { last, .. } => last,
-                _ => return Err(error),
+                // An earlier signing may still settle, even if this one has not left.
+                _ => return Err(error.after_sending(self.is_in_doubt)),
             };
             self.is_in_doubt = true;
             if cause.is_none_or(|cause| !crate::race::is_final(cause)) {

@@ -1,10 +1,18 @@
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use futures_util::FutureExt;
-use switchyard_client::{Cause, Error, Job};
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use switchyard_client::{Cause, Error, Job, Keys};
 use switchyard_types::*;
+use tokio::task::unconstrained;
 
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
-use crate::ledger::TEST;
+use crate::ledger::{TEST, VALIDATORS};
 
 fn invoice(label: &str) -> Job {
     Job::new(label, [Transfer { from: AccountId(0), to: AccountId(1), amount: 5, reference: String::new() }])
@@ -96,4 +104,42 @@ async fn a_named_payment_waits_for_none_of_its_clients_look_ups() {
         payment.as_mut().poll(context)
     });
     assert_eq!(flooded.await.unwrap().outcome(), Outcome::Settled);
+}
+
+/// Dates its first signing so that it is soon stale, and fills the streams' window before the second.
+struct Crowding {
+    net: Arc<Fakes>,
+    signings: AtomicUsize,
+    crowd: Mutex<Vec<BoxFuture<'static, ()>>>,
+}
+
+impl Keys for Crowding {
+    fn key_of(&self, scope: Scope) -> Option<PublicKey> {
+        TEST.key_of(scope)
+    }
+
+    fn sign_content(&self, network: &NetworkId, mut content: Content) -> Result<Submission, Error> {
+        if self.signings.fetch_add(1, Relaxed) == 0 {
+            content.id = SubmissionId::new(Timestamp(content.id.time().0 - 30_000_000), &rand::random());
+        } else {
+            self.net.set(0, Stalled);
+            let (client, payment) = (self.net.client.clone(), self.net.payment(1, None));
+            for (client, payment) in std::iter::repeat_n((client, payment), 60_000) {
+                let mut call = unconstrained(async move { drop(client.submit(&payment, None).await) }).boxed();
+                assert!((&mut call).now_or_never().is_none());
+                self.crowd.lock().push(call);
+            }
+        }
+        TEST.sign_content(network, content)
+    }
+}
+
+#[tokio::test]
+async fn a_payment_whose_first_signing_may_settle_is_unknown_although_its_second_never_leaves() {
+    let net = Arc::new(Fakes::start(&[Stalled; VALIDATORS]));
+    net.set(0, Refuses(Cause::Expired));
+    let keys = Crowding { net: net.clone(), signings: 0.into(), crowd: Mutex::default() };
+    let paid = net.client.with_timeout(Duration::from_secs(3)).pay(&keys, &invoice("rent")).await;
+    assert!(matches!(paid, Err(Error::Unknown { .. })), "{paid:?}");
+    assert_eq!(keys.signings.load(Relaxed), 2, "{paid:?}");
 }

@@ -18,7 +18,8 @@ fn rent() -> Value {
     json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"})
 }
 
-/// Has so many validators prune the block at `height`, and then keep all later ones.
+/// Has so many validators prune the block at `height`, and then keep all later ones. If one has not pruned, it stays down,
+/// since the others would fetch the block back from it.
 fn prune(calendar: &mut Calendar, height: &Value, validators: u16) {
     let folder = &mut calendar.net.folder;
     for config in (0..validators).map(|validator| format!("validator-{validator}/config.toml")) {
@@ -37,6 +38,7 @@ fn prune(calendar: &mut Calendar, height: &Value, validators: u16) {
         folder.write(&config, &folder.read(&config).replace("prune_after_seconds = 1\n", ""));
     }
     calendar.net.folder.is_miniature = false;
+    calendar.absent = (validators < 4).then_some(ValidatorId(validators));
     calendar.pass(Duration::ZERO);
 }
 
@@ -85,7 +87,6 @@ fn a_new_index_pays_no_old_key_again_whose_block_is_pruned_everywhere() {
 #[test]
 fn a_new_index_pays_no_old_key_again_whose_block_only_a_stopped_validator_has() {
     let mut calendar = after_pruning(&rent(), 3);
-    calendar.net.processes.kill(ValidatorId(3));
     let adapter = repeat_at_a_new_index(&calendar);
     calendar.start_one(ValidatorId(3));
     eventually(|| (adapter.get("/v1/status").status == 200).then_some(()));
