@@ -73,7 +73,7 @@ impl Calendar {
     pub fn start_all(&mut self) {
         let absent = self.absent;
         (0..4).map(ValidatorId).filter(|one| Some(*one) != absent).for_each(|one| self.start_one(one));
-        self.net.await_running();
+        if absent.is_some() { self.net.await_running() } else { self.net.start_all() }
     }
 
     pub fn start_one(&mut self, validator: ValidatorId) {
