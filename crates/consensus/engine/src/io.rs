@@ -200,8 +200,8 @@ pub struct Deal {
 /// Which tiers of a parcel are dealt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
-    /// The first and the reserve.
-    Circles,
+    /// The first and the reserve. This leader is sent all that it needs directly too.
+    Circles(Option<ValidatorId>),
     /// The flat one, which takes detours. So this leader, for which everybody waits, is sent half of what it needs directly.
     Flat(Option<ValidatorId>),
     Nowhere,
@@ -210,14 +210,16 @@ pub enum Route {
 impl Deal {
     pub fn sends(&self) -> impl Iterator<Item = (ValidatorId, &Bytes)> {
         self.pieces.first().and_then(|frame| Piece::shape_in(frame)).into_iter().flat_map(move |shape| {
-            let (relayed, leader) = match self.route {
-                Route::Flat(leader) if shape.is_tiered() => (self.plan.flat_pieces(&shape), leader),
-                Route::Flat(_) | Route::Circles => (0..shape.circling, None),
-                Route::Nowhere => (0..0, None),
+            let (relayed, leader, direct) = match self.route {
+                Route::Flat(leader) if shape.is_tiered() => {
+                    (self.plan.flat_pieces(&shape), leader, shape.needed.div_ceil(2))
+                }
+                Route::Circles(leader) => (0..shape.circling, leader, shape.needed),
+                Route::Flat(_) => (0..shape.circling, None, 0),
+                Route::Nowhere => (0..0, None, 0),
             };
-            let direct = leader
-                .into_iter()
-                .flat_map(move |leader| (0..shape.needed.div_ceil(2)).map(move |index| (leader, index)));
+            let direct =
+                leader.into_iter().flat_map(move |leader| (0..direct).map(move |index| (leader, index)));
             let relayed =
                 relayed.map(move |index| (self.plan.piece_relay(0, &self.label, index, &shape), index));
             direct.chain(relayed).filter_map(|(to, index)| Some((to, self.pieces.get(index)?)))

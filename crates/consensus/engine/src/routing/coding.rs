@@ -77,7 +77,7 @@ impl Router {
         for deal in deals {
             let shape = Piece::shape_in(&deal.pieces[0]).expect("it has been cut");
             let hand = self.hands.get_mut(&self.me).expect("preparing made a plan");
-            hand.keep_own(now, deal.label, (shape, deal.route != Route::Circles), &deal.pieces);
+            hand.keep_own(now, deal.label, (shape, !matches!(deal.route, Route::Circles(_))), &deal.pieces);
             outbox.push(Output::Deal(deal.into()));
         }
         let mut taken = Vec::new();

@@ -136,7 +136,7 @@ impl Router {
     }
 
     /// Where everything queues, pieces are late and not withheld, and dealing flat would only lengthen the queues.
-    fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         self.company.queueing < QUEUEING_MAX
     }
 

@@ -396,12 +396,12 @@ impl Router {
     /// The parcel leaves once the [next job](Self::next_job) has cut it.
     pub fn deal(&mut self, now: Time, parcel: Parcel) {
         let is_flat = self.flat.holds(now) && !self.company.is_dated;
-        let route = if is_flat {
-            Route::Flat(self.leader.filter(|&leader| leader != self.me))
-        } else {
-            Route::Circles
-        };
         let plan = self.own_plan().expect("preparing made a plan").clone();
+        let leader = self.leader.filter(|&leader| leader != self.me);
+        let route = match is_flat {
+            true => Route::Flat(leader),
+            false => Route::Circles(leader.filter(|_| plan.needs_every_dealer() && self.has_room())),
+        };
         self.dealt += 1;
         let label = Label {
             author: self.me,

@@ -10,6 +10,7 @@ use super::{Label, Shape, Tier};
 /// A dealer passes its pieces to so many other circles at most, for each dealer that there is.
 const CIRCLES_PER_DEALER_MAX: usize = 2;
 const DEALERS_MIN: usize = 2;
+const FEW_DEALERS: usize = 3;
 
 /// Validators that are near each other.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,6 +75,12 @@ impl Plan {
     /// Whether the author can deal parcels. With few neighbours that would be too much for them.
     pub fn carries(&self) -> bool {
         self.circles.split_first().is_some_and(|(home, abroad)| home.can_deal_to(abroad.len()))
+    }
+
+    /// Whether the dealers are so few that parity covers none of them, and each parcel waits for the slowest. They then send more
+    /// than the author does, even if it sends the leader a copy too.
+    pub fn needs_every_dealer(&self) -> bool {
+        self.circles.first().is_some_and(|home| home.relays.len() <= FEW_DEALERS)
     }
 
     pub fn circle_of(&self, member: ValidatorId) -> Option<usize> {
