@@ -46,6 +46,8 @@ pub struct Hand {
     judged: u64,
     /// The share of flat pieces that has lately not come.
     flat_loss: f32,
+    /// When the author itself last sent a flat piece.
+    dealt_flat: Option<Time>,
     /// How the relays have done for this author alone.
     pub misses: Misses,
     /// The serials of the parcels that wait to be rebuilt, and when one last had its turn.
@@ -92,6 +94,7 @@ impl Hand {
             unsettled: Vec::new(),
             judged: plan.dealt,
             flat_loss: 0.0,
+            dealt_flat: None,
             misses: Misses::default(),
             whole: VecDeque::new(),
             last_coded: Time(0),
@@ -264,33 +267,41 @@ impl Hand {
         let (seat, was_unsettled) =
             (self.plans.seat(me, &held.label, &self.neighbours), held.review.is_some());
         let relay = seat.map(|seat| seat.plan.piece_relay(seat.circle, &piece.label, index, &held.shape));
+        // Whoever has the parcel can make every piece. So only the author can ask for one to be sent to all, or show that it deals flat.
+        if tier == Tier::Flat && from == self.author {
+            self.dealt_flat = Some(now);
+        } else if tier == Tier::Flat && relay == Some(me) {
+            return Ok(false);
+        }
+        let may_be_flat = self.dealt_flat.is_some_and(|then| now - then < PIECE_LIFETIME);
         // What a helper sends is not passed on, since neighbours that lack it have asked for their own.
         held.helper = self.wants.helper(serial).or(held.helper);
         let is_repair = held.helper == Some(from) && relay != Some(from);
         let mut is_waste = is_repair && held.note_repaired();
         if is_new {
             held.keep(index, frame, relay == Some(me) && tier == Tier::Reserve);
-            self.wants.note_piece(now, serial, tier == Tier::Flat && !is_repair);
+            self.wants.note_piece(now, serial, tier == Tier::Flat && may_be_flat && !is_repair);
         }
         match seat {
             None => {}
             Some(_) if tier == Tier::Flat && relay == Some(from) && (is_new || held.is_flat) => {
-                held.note_flat(index)
+                held.note_flat(index, may_be_flat)
             }
             Some(seat) if tier == Tier::Flat && relay == Some(me) && is_new => {
-                held.note_flat(index);
+                held.note_flat(index, true);
                 let others = seat.plan.members().filter(|&to| to != me && to != self.author).collect();
                 outbox.send_frame(others, Lane::Pieces, &Bytes::copy_from_slice(frame));
             }
             Some(_) if tier == Tier::Flat => {}
             Some(seat) => {
-                if is_new && !is_repair {
+                let is_wanted = is_new && !is_repair && !held.is_flat;
+                if is_wanted {
                     deal_on(held, (from, index, frame), seat, outbox);
                 }
                 if relay == Some(from) {
                     is_waste = held.note_shared(now, index, seat);
                     self.neighbours.hear(from);
-                } else if is_new && relay == Some(me) && !is_repair {
+                } else if is_wanted && relay == Some(me) {
                     held.relay(now, index, frame, seat, outbox);
                 }
             }

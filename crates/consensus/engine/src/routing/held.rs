@@ -160,9 +160,12 @@ impl Held {
         self.is_flat && self.shared > self.shape.needed / 2
     }
 
-    /// Notes that a flat piece has come as planned. No reserve is needed then.
-    pub fn note_flat(&mut self, index: usize) {
-        (self.marks[index].came, self.is_flat, self.review) = (true, true, None);
+    /// Notes that a flat piece has come as planned. If that `is_believed` to be the author's doing, no reserve is needed.
+    pub fn note_flat(&mut self, index: usize, is_believed: bool) {
+        self.marks[index].came = true;
+        if is_believed {
+            (self.is_flat, self.review) = (true, None);
+        }
     }
 
     /// Takes a new piece that has been checked. Once the parcel is whole, it keeps only what it may have to pass on.

@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use super::held::Seat;
 use super::tests::{code, sends};
 use super::*;
 use crate::ms;
@@ -47,6 +48,10 @@ enum Harm {
     /// They starve the same sixteen, and blame all the honest.
     Selective,
     Late,
+    /// They relay truly, work out the tiers that the author has not dealt, and deal those in its place.
+    Overdealing,
+    /// The same, but they relay nothing.
+    SilentOverdealing,
     /// They are honest, and lose a third of their time in pauses of up to 32 ms.
     Robbed,
     /// Every link between sites loses a hundredth of the pieces.
@@ -171,6 +176,7 @@ impl Night {
                 _ if !is_piece => {}
                 _ if is_lost => continue,
                 _ if !self.lies(from) => {}
+                Harm::Overdealing => {}
                 Harm::Late => delay += ms(35),
                 Harm::Selective if !self.starved.contains(to) => {}
                 _ => continue,
@@ -208,6 +214,12 @@ impl Night {
                     *holders += 1;
                     *reached = reached.or((*holders == self.epochs.current().quorum()).then_some(now));
                 }
+                if is_whole
+                    && matches!(self.harm, Harm::Overdealing | Harm::SilentOverdealing)
+                    && self.lies(me)
+                {
+                    self.overdeal(me, piece.label);
+                }
                 if is_whole && self.harm == Harm::Begging && self.lies(me) {
                     outbox.send(
                         crate::Recipient::Others,
@@ -220,6 +232,35 @@ impl Night {
             Message::Lacking { label, held } => router.serve(now, from, label, &held, outbox),
             Message::Heartbeat(heartbeat) => router.take_heartbeat(now, from, &heartbeat),
             other => panic!("a router sent {other:?}"),
+        }
+    }
+
+    /// Whoever has a parcel can cut it again, and the author's signature fits every piece. Each liar sends its share.
+    fn overdeal(&mut self, me: ValidatorId, label: Label) {
+        let hand = &self.routers[label.author.index()].hands[&label.author];
+        let Some((held, Seat { plan, .. })) = hand.parcel(label.serial).zip(hand.seat(&label)) else {
+            return;
+        };
+        let undealt = if held.is_flat { 0..held.shape.circling } else { plan.flat_pieces(&held.shape) };
+        let (rank, mut frames) = (self.victims.iter().position(|liar| liar == me).unwrap(), Vec::new());
+        for (turn, index) in undealt.enumerate() {
+            let relay = plan.piece_relay(0, &label, index, &held.shape);
+            let to = match relay == me {
+                true if held.is_flat => Vec::from_iter(
+                    (0..plan.circles.len()).map(|its| plan.piece_relay(its, &label, index, &held.shape)),
+                ),
+                true => plan.members().collect(),
+                false => Vec::from_iter((turn % self.victims.len() == rank).then_some(relay)),
+            };
+            let frame = Bytes::copy_from_slice(held.frames.get(index).unwrap());
+            frames.extend(
+                to.into_iter().filter(|&to| !self.victims.contains(to)).map(|to| (to, frame.clone())),
+            );
+        }
+        for (to, frame) in frames {
+            let sites = self.map.len();
+            let arrives = self.now + ms(self.map[me.index() % sites][to.index() % sites]) / 2;
+            self.at(arrives, to, Event::Frame(me, frame));
         }
     }
 
@@ -441,6 +482,16 @@ fn liars_that_fill_a_busy_origins_site_cost_a_detour_on_another_map_too() {
     expect(GLOBAL7, Harm::Silent, Place::Home, [800, 350]);
 }
 
+#[test]
+fn liars_cannot_have_others_relay_a_tier_that_the_author_has_not_dealt() {
+    expect(WAN5, Harm::Overdealing, Place::Third, [85, 85]);
+}
+
+#[test]
+fn nor_can_they_load_the_circles_while_the_author_deals_flat() {
+    expect(WAN5, Harm::SilentOverdealing, Place::Third, [450, 200]);
+}
+
 /// A known issue.
 #[test]
 #[ignore = "slow"]
@@ -464,6 +515,7 @@ fn table() {
         [Place::Third, Place::Site, Place::Home, Place::Majorities].map(|place| (Harm::Silent, place)),
     );
     cases.push((Harm::Selective, Place::Majorities));
+    cases.extend([Harm::Overdealing, Harm::SilentOverdealing].map(|harm| (harm, Place::Third)));
     let map = if std::env::var("MAP").is_ok_and(|name| name == "global7") { GLOBAL7 } else { WAN5 };
     std::thread::scope(|scope| {
         let runs = Vec::from_iter(
