@@ -61,7 +61,7 @@ With all machines noisy, each heir soon called itself slow and named another, se
 ## What it costs
 
 - A panel that noise stalls once, while its members are up and keep up, costs about 40 ms for a minute. Members that call themselves slow keep their seats, as [was measured before](a-few-late-machines.md), and the first stall that they cause counts as an outage.
-- A lying leader may stay badly placed for 30 s, or wide for some minutes after a stall. After liars have led, an honest successor at a poor site stays there for as long as the panel is away.
+- A lying leader may stay badly placed for 30 s, or wide for some minutes after a stall. An honest leader at a poor site at first stayed there for as long as the panel was away, which [a check mended](../checks/a-referee-of-sealed-ancestors.md).
 - A lying leader that keeps a validator behind goes after 10 s as before, but each accomplice that follows it has a minute.
 
 ## Wrong guesses
@@ -76,4 +76,4 @@ With all machines noisy, each heir soon called itself slow and named another, se
 The two known issues on needless view changes end in the protocol's own timeout, and not in a deadline. In one, a panel with five starved members stalls, which a change of view does cure, and the wide view then times out too.
 In the other, lines of 2 Mbit/s fill at once, and the view ends after 1.1 s. Both were traced, and no cure was tried.
 
-Two scenarios in `late_machines.rs` lie at their limits, whatever the build. With starved dealers the p99 is 208 to 220 ms over four seeds, against a limit of 210. A starved leader adds 23 to 88 ms, against a limit of 80.
+One scenario in `late_machines.rs` lies at its limit, whatever the build. A starved leader adds 23 to 88 ms, against a limit of 80.

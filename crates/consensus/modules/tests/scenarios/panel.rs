@@ -265,7 +265,8 @@ fn each_stall_of_a_panel_keeps_the_network_wide_for_longer() {
 #[test]
 fn a_stall_that_no_outage_explains_keeps_the_network_wide_for_a_minute_under_the_same_leader() {
     let mut network = narrow();
-    assert_eq!(spells_after_stalls(&mut network, 1)[0].as_secs_f64().round(), 60.0);
+    let spells = spells_after_stalls(&mut network, 2).into_iter().map(|spell| spell.as_secs_f64().round());
+    assert_eq!(Vec::from_iter(spells), [60.0, 240.0], "and four times as long after a relapse");
     assert!(network.proposers().iter().all(|proposer| *proposer == 0));
 }
 

@@ -39,6 +39,9 @@ const SEATING_GRACE: Duration = Duration::from_secs(5);
 /// A network that must stay wide for longer than this looks for the leader that is best without a panel.
 const WIDE_FOR_LONG: Duration = Duration::from_secs(8);
 
+/// While the panel is unearned, a move must gain one part in so many. A leader that was chosen for its panel may be that far off without it.
+const UNEARNED_GAIN_PARTS: u32 = 6;
+
 /// The first probation of each kind.
 const BENCH_FIRST: Duration = Duration::from_secs(10);
 const LATE_FIRST: Duration = Duration::from_secs(1);
@@ -66,8 +69,8 @@ pub struct Reputation {
     late: Vec<Probation>,
     /// While it holds, there is no panel.
     wide: Probation,
-    /// The same after a stall that no outage explains. Nor does the lead move for its place meanwhile, since the map shows
-    /// what liars choose to show.
+    /// The same after a stall that no outage explains. The map then shows what liars choose to show, so the lead moves only
+    /// by an heir, and only from a place that is far from the best.
     unearned: Probation,
     /// What `unearned` would be if every stall had counted, as it may have for the leader.
     stalls: Probation,
@@ -283,12 +286,12 @@ impl Schedule {
             let delivered = if is_excused { self.wait_under(leader) } else { self.wait_with(leader, panel) };
             let crowd = self.committee.size().saturating_sub(LANDMARKS_MAX) as u32;
             let allowance = ALLOWANCE_PER_VALIDATOR * crowd * u32::from(now - tenure.since > ALLOWANCE_AFTER);
+            let parts = if self.reputation.unearned.holds(now) { UNEARNED_GAIN_PARTS } else { 40 };
             let is_worse = |&(delivered, least): &(Duration, Duration)| {
-                delivered > least + (least / 40).max(Duration::from_millis(5)) + allowance
+                delivered > least + (least / parts).max(Duration::from_millis(5)) + allowance
             };
             let from = tenure.misplaced.map_or(now, |(from, _)| from);
             let waits = delivered.zip(self.least_wait(now, host)).filter(is_worse);
-            let waits = waits.filter(|_| !self.reputation.unearned.holds(now));
             tenure.misplaced =
                 waits.map(|waits| (from, from + self.patience(now, from - tenure.since, waits, host)));
         }
@@ -305,7 +308,8 @@ impl Schedule {
 
     /// A crash epoch has no liars, and no heirs.
     fn is_restless(&self, now: Time) -> bool {
-        self.model == FaultModel::Byzantine && self.reputation.moves.held_within(now, UNREST)
+        self.model == FaultModel::Byzantine
+            && (self.reputation.moves.held_within(now, UNREST) || self.reputation.unearned.holds(now))
     }
 
     fn is_too_slow(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> bool {
@@ -319,8 +323,12 @@ impl Schedule {
     /// misplaced from its start is left to them, since they will not wait for it.
     pub fn should_make_way(&self, now: Time, me: ValidatorId, host: &dyn Host) -> bool {
         let misplaced = self.tenure.as_ref().filter(|its| its.leader == me).and_then(|its| its.misplaced);
-        let is_ending =
-            misplaced.is_some_and(|(from, end)| now - from > PATIENCE + NOTICE && now + NOTICE >= end);
+        // Such a gain is no passing one, and the waits are still upset by the stall.
+        let is_urgent =
+            |from| self.reputation.unearned.holds(now) && now - from > self.map_interval() * 3 / 2;
+        let is_ending = misplaced.is_some_and(|(from, end)| {
+            is_urgent(from) || now - from > PATIENCE + NOTICE && now + NOTICE >= end
+        });
         let may_move = self.reputation.do_places_count(now)
             && !(self.reputation.relief.holds(now) && self.is_restless(now));
         is_ending && may_move || self.is_too_slow(now, me, host) || host.is_leaving(me)
@@ -390,7 +398,8 @@ impl Schedule {
         if self.under_way.is_none() {
             return false;
         }
-        let may_narrow = self.has_panels && self.reputation.wide.remaining(now) < WIDE_FOR_LONG;
+        let wide_for = self.reputation.wide.remaining(now).max(self.reputation.unearned.remaining(now));
+        let may_narrow = self.has_panels && wide_for < WIDE_FOR_LONG;
         let eligible = if may_narrow { self.able(host) } else { ValidatorSet::default() };
         let Some(Survey { map, drift, sites_done, waits }) = &mut self.under_way else { return false };
         let sites = map.sites();

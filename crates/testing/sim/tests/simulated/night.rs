@@ -26,6 +26,19 @@ fn a_panel_that_liars_have_stalled_is_not_tried_again_soon() {
     assert!(night.wait(&later, 99) < millis(300));
 }
 
+/// Among 19 the best leader of a panel is in San Francisco, which is far from most validators.
+#[test]
+fn a_leader_that_has_lost_its_panel_for_long_makes_way_for_one_that_needs_none() {
+    let mut night = night("panel", 19);
+    let (first, usual) = (night.cluster.leader(), night.cluster.measure(millis(500)));
+    night.cluster.conspire(&night.victims.clone(), &[Kind::WithholdPrepares]);
+    assert_eq!(night.cluster.measure(seconds(2)).view_changes, 1);
+    let later = night.cluster.measure(seconds(1));
+    let [usual, wide] = [usual, later].map(|figures| night.wait(&figures, 50));
+    println!("the median is {wide:?}, and was {usual:?}");
+    assert!(night.cluster.leader() != first && wide < usual + millis(50));
+}
+
 #[test]
 fn a_panel_is_soon_back_after_its_members_were_frozen_or_killed() {
     for fault in [Cluster::pause, Cluster::kill] {
