@@ -27,6 +27,7 @@ That also closes a hole which the earlier entry names. A program that writes dur
 
 `data` needs a file system with hard links, and `lsof` shows the writer's files as deleted. A write through a mapping, or through a hard link in another folder, raises no event here. It is noticed only by the files' times between commits,
 where closing the file used to show it too. No usual tool for copying or restoring writes in those ways.
+[A later check](../checks/banks-standbys-and-institutions.md) closed that hole, at the cost of a check of the whole file after each outside query.
 
 ## The tests
 

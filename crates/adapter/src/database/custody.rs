@@ -2,22 +2,37 @@
 //! knows what the files hold.
 //!
 //! Between commits, the files' lengths and times show that. A commit changes those too, so the files are also
-//! [watched](super::watch).
+//! [watched](super::watch). If the watch cannot tell a query from a write, the [seal] decides. That reads the whole database,
+//! and everybody waits for it.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
-use parking_lot::RwLock;
-use rusqlite::ffi;
+use parking_lot::{Mutex, RwLock};
+use rusqlite::{Connection, Transaction, ffi};
 
 use super::watch::Watch;
+use super::{open_reader, seal};
 
 /// The files as the writer has left them.
 pub struct Custody {
     pub path: PathBuf,
     left: RwLock<Left>,
     watch: Watch,
+    /// Nothing is committed while another thread holds it.
+    sealed: Mutex<Sealed>,
+    /// So many of the watch's closes have proved harmless.
+    cleared: AtomicU64,
+}
+
+#[derive(Default)]
+struct Sealed {
+    /// That of the last commit, once there has been one.
+    value: Option<i64>,
+    /// It stays open, since the watch would count its close too.
+    reader: Option<Connection>,
 }
 
 struct Left {
@@ -36,11 +51,53 @@ struct Seen {
 impl Custody {
     pub fn take(path: &Path) -> io::Result<Self> {
         let watch = Watch::begin(path)?;
-        Ok(Self { path: path.into(), left: RwLock::new(Left { files: see(path), is_writing: false }), watch })
+        let left = RwLock::new(Left { files: see(path), is_writing: false });
+        Ok(Self { path: path.into(), left, watch, sealed: Mutex::default(), cleared: 0.into() })
     }
 
     pub fn check(&self) -> rusqlite::Result<()> {
-        self.compare(&self.left.read()).map(drop)
+        self.compare(&self.left.read())?;
+        self.clear_closes()
+    }
+
+    fn clear_closes(&self) -> rusqlite::Result<()> {
+        let heard = self.watch.closes();
+        if self.cleared.load(Ordering::SeqCst) >= heard {
+            return Ok(());
+        }
+        let Sealed { value, reader } = &mut *self.sealed.lock();
+        self.require(!self.watch.has_heard())?;
+        let (heard, is_cleared) = (self.watch.closes(), self.cleared.load(Ordering::SeqCst) >= heard);
+        if let Some(value) = value.filter(|_| !is_cleared) {
+            let reader = match reader {
+                Some(reader) => reader,
+                None => reader.insert(open_reader(&self.path)?),
+            };
+            reader.execute_batch("PRAGMA shrink_memory")?;
+            self.require(seal::is_intact(reader) == Ok(true) && seal::value(reader) == Ok(value))?;
+            self.cleared.store(heard, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Makes sure that `transaction` builds on the last commit.
+    pub fn check_beginning(&self, transaction: &Transaction) -> rusqlite::Result<()> {
+        let found = seal::value(transaction)?;
+        self.require(self.sealed.lock().value == Some(found))
+    }
+
+    pub fn commit(&self, transaction: Transaction) -> rusqlite::Result<()> {
+        let (value, mut sealed) = (seal::value(&transaction)?, self.sealed.lock());
+        transaction.commit().map(|()| sealed.value = Some(value))
+    }
+
+    /// A failure lasts.
+    fn require(&self, is_own: bool) -> rusqlite::Result<()> {
+        if !is_own {
+            self.watch.note_write();
+            return Err(replaced(&self.path));
+        }
+        Ok(())
     }
 
     /// Lets `write` change the files, which it may do even if it fails.
@@ -48,6 +105,7 @@ impl Custody {
         self.turn_to(true)?;
         let written = write();
         self.turn_to(false)?;
+        self.clear_closes()?;
         written
     }
 

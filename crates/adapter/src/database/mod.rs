@@ -19,7 +19,7 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::types::Type;
-use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction, TransactionBehavior};
 use switchyard_client::FileError;
 
 pub use self::ages::Ages;
@@ -76,15 +76,19 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileE
     if !seal::is_intact(&connection).map_err(damaged(path))? {
         return Err(FileError::new(path, TORN));
     }
-    custody.change(|| set_up(&mut connection, tables)).map_err(damaged(path))?;
+    custody.change(|| set_up(&mut connection, &custody, tables)).map_err(damaged(path))?;
     Ok(Database { connection, custody: custody.into() })
 }
 
-fn set_up(connection: &mut Connection, tables: &str) -> rusqlite::Result<()> {
+fn set_up(connection: &mut Connection, custody: &Custody, tables: &str) -> rusqlite::Result<()> {
     let transaction = connection.transaction()?;
     transaction.execute_batch(&format!("{tables}; {}; PRAGMA user_version = {FORMAT}", ages::TABLE))?;
     seal::keep(&transaction)?;
-    transaction.commit()
+    custody.commit(transaction)
+}
+
+fn open_reader(path: &Path) -> rusqlite::Result<Connection> {
+    Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX)
 }
 
 /// A file's one writer. It and its readers fail once anybody else has written the file.
@@ -104,9 +108,10 @@ impl Database {
         change: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
         self.custody.change(|| {
-            let transaction = self.connection.transaction()?;
+            let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            self.custody.check_beginning(&transaction)?;
             let result = change(&transaction)?;
-            transaction.commit().map(|()| result)
+            self.custody.commit(transaction).map(|()| result)
         })
     }
 }
@@ -156,16 +161,15 @@ impl Readers {
         self.custody.check()
     }
 
-    /// Runs one query. Its rows are few and it never waits for the writer, so it may run on a thread of the runtime.
+    /// Runs one query. Its rows are few and it waits only for [a check of the seal](custody), so it may run on a thread of the runtime.
     pub fn query<T>(
         &self,
         sql: &str,
         values: impl rusqlite::Params,
         read: impl FnMut(&Row) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<Vec<T>> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let idle = self.idle.lock().pop();
-        let connection = idle.map_or_else(|| Connection::open_with_flags(&self.custody.path, flags), Ok)?;
+        let connection = idle.map_or_else(|| open_reader(&self.custody.path), Ok)?;
         let rows =
             connection.prepare_cached(sql).and_then(|mut query| query.query_map(values, read)?.collect());
         self.idle.lock().push(connection);

@@ -174,3 +174,39 @@ fn a_write_during_a_commit_is_noticed_in_each_file_although_that_stays_open() {
         assert!(written.expect_err(end).to_string().contains("while the adapter ran"));
     }
 }
+
+/// The kernel reports neither kind of write to the database's folder.
+#[test]
+fn a_copy_through_another_link_or_a_mapping_during_a_commit_is_noticed() {
+    const MAP: &str = "import mmap, sys
+new, file = open(sys.argv[1], 'rb').read(), open(sys.argv[2], 'r+b')
+mmap.mmap(file.fileno(), 0)[:len(new)] = new";
+    for is_mapped in [false, true] {
+        let [folder, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (path, backup) = (folder.path().join("own.db"), other.path().join("backup.db"));
+        let mut database = open_small(&path).unwrap();
+        let files = alias::ENDINGS.map(|end| [&backup, &path].map(|its| its.with_extension(end)));
+        files.iter().for_each(|[backup, own]| _ = fs::copy(own, backup).unwrap());
+        database.write(|transaction| transaction.execute_batch(COMMITS[0])).unwrap();
+        let restore = |[backup, own]: &[PathBuf; 2]| {
+            if is_mapped {
+                let copied =
+                    std::process::Command::new("python3").args(["-c", MAP]).args([backup, own]).status();
+                return assert!(copied.unwrap().success());
+            }
+            let link = other.path().join(own.file_name().unwrap());
+            fs::hard_link(own, &link).unwrap();
+            let mut file = fs::File::options().write(true).open(link).unwrap();
+            std::io::Write::write_all(&mut file, &fs::read(backup).unwrap()).unwrap();
+        };
+        let written = database.write(|_| {
+            files.iter().for_each(restore);
+            Ok(())
+        });
+        let read = database.readers().query("SELECT n FROM a", [], |_| Ok(())).map(drop);
+        for result in [written, read] {
+            let error = result.expect_err("the copy has gone unnoticed").to_string();
+            assert!(error.contains("while the adapter ran"), "{error}");
+        }
+    }
+}
