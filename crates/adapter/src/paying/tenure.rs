@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use switchyard_client::{Error, Proofs};
 use switchyard_types::limits::GUARDED_FENCES;
 use switchyard_types::{
-    AccountId, AccountOrder, Action, CurrencyId, FormatVersion, Generation, Height, Terms,
+    Account, AccountId, AccountOrder, Action, CurrencyId, FormatVersion, Generation, Height, Terms,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -155,7 +155,9 @@ impl Adapter {
         let account = *key.account.lock();
         let mut read =
             Box::pin(self.client.latest_account(account, Proofs::Checked)).await.map(|(_, its)| its);
-        if read.as_ref().is_ok_and(|its| its.institution.is_some()) {
+        // An opening hides the key's own fence, which may show a successor from before it.
+        let is_overtaken = |its: &Account| !tenure.institutions.contains_key(&number) && its.fence > own;
+        if read.as_ref().is_ok_and(|its| its.institution.is_some() && !is_overtaken(its)) {
             read = Box::pin(self.client.fenced_accounts(&[account])).await.map(|read| read.accounts[0]);
         }
         let is_recovered = self.client.generation() != tenure.generation;

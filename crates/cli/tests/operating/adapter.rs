@@ -638,3 +638,36 @@ fn running_adapters_forget_a_record_that_a_loss_has_undone_and_hold_nothing_for_
         [10_503, 10_000]
     );
 }
+
+#[test]
+fn a_recall_waits_for_a_bank_whose_sponsor_is_suspended() {
+    use self::iso_banks::*;
+
+    let mut doomed = Doomed::of(Net::start(10_000));
+    doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
+    doomed.run("overseer now --overseer 3").done();
+    let start = |doomed: &Doomed, bic: &str, member: u32| {
+        let line = format!("adapter --member {member} --dir a{member} --listen 127.0.0.1:0 --timeout 100");
+        let adapter = Adapter::start(doomed.net.folder.command(&line));
+        doomed.run(&format!("institution enrol --bics {bic} --sponsor {member}")).done();
+        doomed
+            .run(&format!("institution post {bic} --accounts {member} --adapter http://{}", adapter.address))
+            .done();
+        await_status(&adapter, 200);
+        adapter
+    };
+    let (a, b) = (start(&doomed, A, 0), start(&doomed, B, 1));
+    expect(&send(&a, &pacs_009(A, B, &uetr(0))), SETTLED);
+    doomed.back_up(&doomed.pay(2)["height"]);
+    doomed.await_height(&doomed.pay(3)["height"]);
+    crate::suspension::lose(&mut doomed);
+    [0, 2, 3].iter().for_each(|member| _ = doomed.run(&format!("member resume --member {member}")).done());
+    [&a, &b].iter().for_each(|bank| bank.accept_gaps());
+
+    let sample = std::fs::read_to_string("../adapter/samples/camt.056.xml").unwrap();
+    let (head, rest) = sample.split_once("<OrgnlUETR>").unwrap();
+    let recall = [head, &original(&uetr(0)), rest.split_once("</OrgnlUETR>").unwrap().1].concat();
+    expect(&send(&a, &recall.replace("10.50", "5.00")), "<StsCd>PDNG<");
+    doomed.run("member resume --member 1").done();
+    assert!(b.get("/v1/iso20022/notices?wait=60").body.contains("FIToFIPmtCxlReq"));
+}

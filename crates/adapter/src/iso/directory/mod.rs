@@ -203,7 +203,7 @@ impl Bank {
         self.accounts.values().any(|its| *its == account)
     }
 
-    fn has_left(&self) -> bool {
+    pub fn has_left(&self) -> bool {
         self.accounts.is_empty()
     }
 }

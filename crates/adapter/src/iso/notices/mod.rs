@@ -64,7 +64,8 @@ impl Adapter {
         caller.require_payer()?;
         self.tenure().await?;
         let kept = notice.kept_for(self.party_to(caller, notice, &notice.sender).await?);
-        self.courier_to(&notice.receiver)?;
+        // A bank that cannot be reached now gets it later.
+        self.courier_to(&notice.receiver).err().filter(|its| its.kind.is_refusal()).map_or(Ok(()), Err)?;
         self.keep_notice(notice.kept_for(kept.account), State::Unsent).await?;
         let mut verdict = self.carry(kept);
         let is_taken =
@@ -139,9 +140,11 @@ impl Adapter {
 
     fn courier_to(&self, bank: &str) -> Result<Arc<Courier>> {
         let directory = self.iso.directory();
-        let Bank { courier, dispute, .. } = directory.bank(bank)?;
+        let found @ Bank { courier, dispute, .. } = directory.bank(bank)?;
         dispute.iter().try_for_each(|dispute| Err(Kind::Unavailable.because(dispute)))?;
-        courier.clone().ok_or_else(|| Kind::UnknownBank.because(format!("{bank:.40} has no adapter")))
+        // A record gives no address while its sponsor is suspended.
+        let kind = if found.has_left() { Kind::UnknownBank } else { Kind::Unavailable };
+        courier.clone().ok_or_else(|| kind.because(format!("{bank:.40} has no adapter")))
     }
 
     async fn keep_notice(&self, kept: Kept, state: State) -> Result<()> {

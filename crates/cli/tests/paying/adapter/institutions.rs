@@ -1,5 +1,6 @@
 //! Adapters that follow the institutions' records on the chain.
 
+use rustix::process::Signal;
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 
@@ -8,7 +9,7 @@ use super::iso_banks::*;
 use super::messages::{REPEATED, SETTLED, expect, rejected, send};
 use super::service::{Adapter, Http};
 use super::{eventually, start_net, start_net_in};
-use crate::fixture::{Folder, Net};
+use crate::fixture::{Folder, Net, signal};
 use crate::pruned::{prune_once, pruning_net};
 use crate::{OPENING, balance};
 
@@ -204,4 +205,28 @@ fn the_records_outlast_pruning_and_reach_a_validator_with_an_empty_disk() {
     assert_eq!(net.folder.run("institution list --validator 3").done(), listed);
     assert_eq!(net.folder.run("balance 1 --validator 3").done()["institution"], 1);
     net.folder.run("transfer --from 1 --to 2 --amount 1").fails(1, "the overseer has stopped");
+}
+
+#[test]
+fn an_adapter_that_was_superseded_before_the_opening_does_not_take_the_new_fence() {
+    let net = overseen(start_net());
+    let (folder, order) = (&net.folder, super::json::order(1, 2, "0.01"));
+    let [first, second] = ["a", "b"].map(|dir| launch(folder, dir, &[1], "", "--timeout 100 --standby"));
+    eventually(|| (folder.run("adapter promote --dir a").exit == 0).then_some(()));
+    first.pay("one", &order).json(200);
+    signal(&first.process, Signal::STOP);
+    eventually(|| (folder.run("adapter promote --dir b").exit == 0).then_some(()));
+    second.pay("two", &order).json(200);
+
+    // The first hears of the opening before its successor does.
+    signal(&second.process, Signal::STOP);
+    enrol(folder, A, 1, &second);
+    signal(&first.process, Signal::CONT);
+    first.pay("three", &order).fails(503, "superseded");
+    signal(&second.process, Signal::CONT);
+    assert_eq!(
+        ["two", "three"].map(|key| second.pay(key, &order).json(200)["repeat"].clone()),
+        [true, false]
+    );
+    assert_eq!(balance(folder, 2), OPENING + 3);
 }
