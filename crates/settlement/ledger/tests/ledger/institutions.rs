@@ -394,3 +394,17 @@ fn a_delta_brings_the_records_the_adoptions_and_the_restrictions() {
     chain.ledger = Ledger::from_deltas(&chain.genesis, &chain.tip(), base, &[delta]).unwrap();
     assert_eq!([pays(&mut chain, 1, 2), pays(&mut chain, 5, 2)], [Frozen, Settled]);
 }
+
+/// A known issue: the accounts keep their first member's number, and its departure freezes them.
+#[test]
+#[should_panic(expected = "its former sponsor has frozen it")]
+fn an_institution_with_a_new_sponsor_pays_on_once_its_first_has_retired() {
+    let mut chain = opened();
+    let change = RegistryChange::Sponsor { institution: BANK, member: ValidatorId(2) };
+    assert_eq!(carry(&mut chain, change, 3), Settled);
+    retire(&mut chain, 1, None);
+    let without_a_successor = pays(&mut chain, 5, 0);
+    retire(&mut chain, 1, Some(3));
+    assert_eq!([pays(&mut chain, 5, 0), freeze_as(&mut chain, 3, 5)], [Settled, NotHeld]);
+    assert_eq!(without_a_successor, Settled, "its former sponsor has frozen it");
+}

@@ -166,6 +166,20 @@ fn a_shared_key_that_was_replaced_before_version_5_revives_nothing_behind_its_fe
     assert_eq!(chain.fate(&earlier), Fenced);
 }
 
+#[test]
+fn a_raise_in_a_proposal_that_is_given_up_lets_no_old_key_return() {
+    for restarts in [false, true] {
+        let mut chain = after_a_replacement_in_version_4();
+        shelve(&mut chain, restarts);
+        let raise = Action::Account { account: AccountId(17), order: AccountOrder::RaiseFence { number: 8 } };
+        let back = MemberOrder::RekeyAccount { account: AccountId(1), key: key(1) };
+        let orders = [chain.submission(key(1), raise), chain.order(1, back)];
+        assert_eq!(chain.execute(&[&orders]).execution.outcomes, [Settled; 2]);
+        chain.uncommitted.clear();
+        assert_eq!(chain.outcome(&orders[1]), WeakKey);
+    }
+}
+
 /// Version 4 has not noted which keys an account has had, so the return looks like a move to a running service's key.
 #[test]
 fn a_shared_key_that_was_replaced_before_version_5_lets_no_stale_service_sign_anew() {

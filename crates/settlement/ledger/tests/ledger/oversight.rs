@@ -118,6 +118,17 @@ fn a_restriction_between_a_hold_and_its_accept_stops_the_accept_but_frees_the_mo
 }
 
 #[test]
+fn a_restricted_line_undoes_its_linked_group_although_the_account_only_passes_the_money_on() {
+    for (restriction, outcomes) in [(CREDITS, [Frozen, LinkedFailed]), (DEBITS, [LinkedFailed, Frozen])] {
+        let mut chain = overseen(genesis(20));
+        restrict(&mut chain, account(17), restriction);
+        let group = chain.lines(&[linked(transfer(1, 17, 5).into()), transfer(17, 2, 5).into()]);
+        assert_eq!(chain.settle(&[group]).outcomes, outcomes);
+        assert_eq!([1, 17, 2].map(|id| chain.position(id)), [(0, 0); 3]);
+    }
+}
+
+#[test]
 fn a_restriction_before_the_last_join_counts_by_the_sign_of_each_net_amount() {
     let cases = [(1, DEBITS, Frozen), (1, CREDITS, Settled), (2, CREDITS, Frozen), (2, DEBITS, Settled)];
     for (party, restriction, last) in cases.into_iter().chain([(4, Restriction::BOTH, Settled)]) {
