@@ -54,7 +54,10 @@ Each cell has the median and the longest time until a quorum of honest validator
 | The slowest parcel in the first second, among silent ones | 160 | Up to lost | **301 to 355** |
 
 On a map of seven regions, with a quarter of the load and liars that fill a busy origin's site, the kept design takes 276 / 300 ms.
-One small night of 19 real validators, on a full machine, had a p50 / p99 of 229 / 290 ms calm and 262 / 827 among six schemers, of which 94% of the load was served. The calm run's leader was in San Francisco, and we have not traced why.
+
+Small nights of 19 real validators ran on a full machine, before the guard against dealing flat in an overload. Their p50 / p99 in ms were 229 / 290 and 250 / 343 when calm, 262 / 827 among six schemers with 94% of the load served,
+and 249 / 1,006 with six restarts. The leader was in San Francisco in all four, and we have not traced why. A build without this change, and without some others, had 174 / 233.
+Fifteen validators, of which eight ran 0.8.0, had 171 / 196 at 10,000 transfers a second.
 
 **Always flat** is the fixed plan. It needs 1.6 times the pieces and not 2.25, since a piece passes one relay, and no placement defeats it. But it costs every calm batch a detour and every validator half as many packets again.
 It also loses the runs of pieces that share a system call.
