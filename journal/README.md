@@ -781,6 +781,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Settling, tried as a user](checks/settling-as-a-user.md)
 - [Six reports on long service](checks/six-reports-on-long-service.md)
 - [Small tests for large loads](checks/small-tests-for-large-loads.md)
+- [Standbys, roles, recalls and institutions](checks/banks-standbys-and-institutions.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
 - [The adapter's new rules](checks/the-adapter-s-new-rules.md)
