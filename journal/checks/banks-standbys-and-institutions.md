@@ -19,7 +19,7 @@ No trial paid twice, lost a payment or settled against a restriction. Each fault
 | Stop at every close, as before | One query stops a bank until a restart. |
 | Stop only if the main file is closed, or the log under another name | It misses a mapped write to the log, and a query without `-readonly` stops the bank. |
 | Check only the log | A checkpoint may have carried foreign pages on, and the log may have begun anew before the close comes. |
-| Check the whole file | Chosen. It hears all that either earlier watch heard. Requests wait as long as at a start, which on a large index can fail the liveness probe. That was not timed. |
+| Check the whole file | Chosen. It hears all that either earlier watch heard. Requests wait as long as at a start, which on a large index can fail the liveness probe. With 100,000 lines in 12 MB, the next payment took 204 to 238 ms in place of 14 to 33, in a test build at a load of 170. |
 
 ## Tried without a finding
 
