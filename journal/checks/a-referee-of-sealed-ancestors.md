@@ -43,6 +43,8 @@ They are two of three dealers, and parity covers none of three, so the leader wa
 An origin with so few dealers now also sends the leader a copy. Four seeds gave 208 to 218 ms before, and now 190 to 197.
 That origin sends nearly twice as much, unless its line has a long queue. Sites of the night's size are not affected.
 
+After this, the expected failure on narrow lines recovered in time on seed 0, but not on seeds 1 to 3. That issue remains, so its test now also demands that commits never stop.
+
 ## A leader without its panel stayed at a poor site
 
 Among 19 validators, the best leader of a panel is in San Francisco. After an unexplained stall it stayed there for the wide minute, and the map still assumed a panel.

@@ -160,9 +160,13 @@ fn after_lines_were_narrow_under_hotstuff() {
 
 /// A known issue. Only the leader's line is full, so the others replace it, and its successor fills its own line.
 #[test]
-#[should_panic(expected = "waits are")]
+#[should_panic(expected = "commits stop")]
 fn after_lines_were_narrow_under_a_steady_leader() {
-    ["panel", "pbft", "raft"].into_iter().for_each(|protocol| recovers(protocol, wan5(), narrow_lines));
+    let trigger = |episode: &mut Episode| {
+        narrow_lines(episode);
+        assert!(episode.spans.iter().all(|second| second.committed_per_second() > 0), "commits stop");
+    };
+    ["panel", "pbft", "raft"].into_iter().for_each(|protocol| recovers(protocol, wan5(), trigger));
 }
 
 /// No queue explains the delay, so taking less would only commit less.
