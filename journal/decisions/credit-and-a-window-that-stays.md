@@ -56,8 +56,7 @@ No metric says which limit held them. By arithmetic, three fixed ones are all cl
 So the next step is to give the clients' memory a part of what the cap has to spare, and to count which limit closes the door.
 The two validators also said `busy` 187 and 54 times a second. That fits a few batches which lost their room at a change of view while they were being checked. Those now go back to the door, though we have not confirmed that they were the cause.
 
-In one night in which 16 were killed and restarted, the p99 was 2.1 s, and stayed that high for over 13 s after their return. One validator with a busy member's load was out of credit for 29% of the time, though its batches took only 0.28 s.
-Memory does not explain that. We suspect the pool's room for a stand-in, which must earn its lease while the old origins keep theirs for a minute. That was not traced.
+In one night in which 16 were killed and restarted, the p99 was 2.1 s. [Room for a backlog](room-for-a-backlog.md) goes on from these nights.
 
 ## What failed
 

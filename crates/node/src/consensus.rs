@@ -186,7 +186,8 @@ impl<R: Interposer> Consensus<'_, R> {
     fn record(&mut self) {
         let now = Instant::now();
         if now >= self.recorder.deadline() {
-            let status = self.engine.status(self.clock.now());
+            let mut status = self.engine.status(self.clock.now());
+            self.recorder.count_memory_limit(self.gateway.is_short_of_memory(), &mut status);
             self.recorder.publish(now, status, &self.transport, self.workers, self.gateway.buffered_bytes());
         }
         self.recorder.turned(now - self.transport.woke());

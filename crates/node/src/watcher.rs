@@ -139,6 +139,7 @@ impl Live {
             me: config.validator,
             tls: self.tls.as_ref().map(|tls| tls.subscribe()),
             buffer_cap_bytes: budget.cap_bytes,
+            clients_bytes: budget.clients_bytes,
             connections_bytes: budget.connections_bytes,
             sockets_max: connections.api,
         }

@@ -10,13 +10,20 @@ use switchyard_types::limits::{
 use switchyard_types::link::{Lane, SEALED_BYTES_MAX, handshake_bytes_max, held_bytes_max};
 use switchyard_types::{BatchRef, Committee, Release, Signature, ValidatorId};
 
-pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
+pub const CAP_BYTES_DEFAULT: usize = 384 << 20;
 
 /// The cap unless one is configured. Up to 1 GiB it keeps each peer's share about what it is among 49. Beyond that
 /// it is little more than the least, so that the largest network fits machines of 4 GiB.
 pub fn usual_cap_bytes(committee: Committee) -> usize {
-    let roomy = (committee.size() * (4 << 20)).clamp(CAP_BYTES_DEFAULT, 1 << 30);
-    roomy.max((needed_bytes(committee) / 16 * 17).next_multiple_of(1 << 20))
+    peers_cap_bytes(committee) + CLIENT_BYTES_MORE
+}
+
+/// The least cap that gives peers their usual shares. An origin takes its own share for that at its peers, so the usual
+/// ones must not change from one release to the next.
+fn peers_cap_bytes(committee: Committee) -> usize {
+    let roomy = (committee.size() * (4 << 20)).clamp(256 << 20, 1 << 30);
+    let least = (needed_bytes(committee) - LENT_BYTES_SINCE_V5) / 16 * 17;
+    roomy.max(least.next_multiple_of(1 << 20)) + LENT_BYTES_SINCE_V5
 }
 
 /// All peers together are served at most this much a second.
@@ -56,13 +63,17 @@ pub const PIECES_BYTES_MAX: usize = 12 << 20;
 /// The same for all authors together.
 pub const ALL_PIECES_BYTES_MAX: usize = 16 << 20;
 /// What busy origins' unproposed batches may take beyond their shares of the pool.
-pub const LENT_BYTES_MAX: usize = 16 << 20;
+pub const LENT_BYTES_MAX: usize = 48 << 20;
+/// The part of it that is lent only from version 5 on, since earlier releases have no such room.
+pub const LENT_BYTES_SINCE_V5: usize = 32 << 20;
 /// Pieces that have overtaken their author's plan.
 pub const PIECES_EARLY_BYTES_MAX: usize = 512 << 10;
 /// Replies being read from disk for peers.
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
 /// Clients' submissions, with room for their answers.
-pub const CLIENT_BYTES_MAX: usize = 24 << 20;
+pub const CLIENT_BYTES_MIN: usize = 24 << 20;
+/// What they get beyond that, once the peers have their usual shares. In all, about 180,000 single transfers can then be open.
+const CLIENT_BYTES_MORE: usize = 96 << 20;
 /// Clients' connections have this, and one part in so many of what the cap has beyond the least that will do.
 const CONNECTIONS_BYTES_MIN: usize = 4 << 20;
 const SPARE_PARTS: usize = 6;
@@ -90,7 +101,7 @@ const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PIECES_EARLY_BYTES_MAX
     + SEALED_BYTES_MAX
     + SERVING_BYTES_MAX
-    + CLIENT_BYTES_MAX;
+    + CLIENT_BYTES_MIN;
 const ELASTIC_BYTES_PER_PEER_MAX: usize = 16 << 20;
 
 fn inbound_bytes_per_peer(committee: Committee) -> usize {
@@ -113,7 +124,7 @@ fn offered_bytes_max(committee: Committee) -> usize {
     committee.size().max(CHAIN_DEPTH_MAX as usize) * largest
 }
 
-/// All but the connections' term and the elastic ones, which grow with the cap.
+/// All but what grows with the cap.
 fn fixed_bytes(committee: Committee) -> usize {
     let per_peer = PEER_STATE_BYTES_MAX
         + REQUESTS_BYTES_PER_PEER_MAX
@@ -141,6 +152,8 @@ fn needed_bytes(committee: Committee) -> usize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
     pub cap_bytes: usize,
+    /// Clients' submissions, with room for their answers.
+    pub clients_bytes: usize,
     /// All that clients' connections hold: their buffers, their calls, half-sent requests and unread replies.
     pub connections_bytes: usize,
     /// Frames being read, or read and not yet given to the engine, on both lanes.
@@ -167,23 +180,27 @@ impl Budget {
         if cap_bytes < needed_bytes {
             return Err(CapTooSmall { cap_bytes, validators, needed_bytes });
         }
-        let connections_bytes = CONNECTIONS_BYTES_MIN + (cap_bytes - needed_bytes) / SPARE_PARTS;
-        Ok(Self::split(cap_bytes, connections_bytes, committee))
+        let more_bytes = cap_bytes.saturating_sub(peers_cap_bytes(committee)).min(CLIENT_BYTES_MORE);
+        let connections_bytes = CONNECTIONS_BYTES_MIN + (cap_bytes - needed_bytes - more_bytes) / SPARE_PARTS;
+        Ok(Self::split(cap_bytes, CLIENT_BYTES_MIN + more_bytes, connections_bytes, committee))
     }
 
     /// The same cap among other members. A running validator must not stop for a newcomer, so a cap that has become too
     /// small rises to the least that will do.
     #[must_use]
     pub fn among(self, committee: Committee) -> Self {
-        let least_bytes = needed_bytes(committee) - CONNECTIONS_BYTES_MIN + self.connections_bytes;
-        Self::split(self.cap_bytes.max(least_bytes), self.connections_bytes, committee)
+        let Self { clients_bytes, connections_bytes, .. } = self;
+        let least_bytes = needed_bytes(committee) - CLIENT_BYTES_MIN - CONNECTIONS_BYTES_MIN;
+        let cap_bytes = self.cap_bytes.max(least_bytes + clients_bytes + connections_bytes);
+        Self::split(cap_bytes, clients_bytes, connections_bytes, committee)
     }
 
-    fn split(cap_bytes: usize, connections_bytes: usize, committee: Committee) -> Self {
-        let elastic_bytes = ((cap_bytes - fixed_bytes(committee) - connections_bytes) / committee.size())
-            .min(ELASTIC_BYTES_PER_PEER_MAX);
+    fn split(cap_bytes: usize, clients_bytes: usize, connections_bytes: usize, committee: Committee) -> Self {
+        let taken_bytes = fixed_bytes(committee) - CLIENT_BYTES_MIN + clients_bytes + connections_bytes;
+        let elastic_bytes = ((cap_bytes - taken_bytes) / committee.size()).min(ELASTIC_BYTES_PER_PEER_MAX);
         Self {
             cap_bytes,
+            clients_bytes,
             connections_bytes,
             inbound_bytes_per_peer: inbound_bytes_per_peer(committee),
             outbound_bytes_per_peer: elastic_bytes / 2,
@@ -224,7 +241,7 @@ mod tests {
 
     #[test]
     fn the_terms_add_up_to_no_more_than_the_cap() {
-        assert_eq!([1, 4, 49].map(|size| usual_cap_bytes(Committee::new(size))), [256 << 20; 3]);
+        assert_eq!([1, 4, 49].map(|size| usual_cap_bytes(Committee::new(size))), [CAP_BYTES_DEFAULT; 3]);
         for committee in (1..=VALIDATORS_MAX).map(Committee::new) {
             let cap_bytes = usual_cap_bytes(committee);
             let budget = Budget::new(cap_bytes, committee).unwrap();
@@ -232,7 +249,9 @@ mod tests {
             assert!(elastic_bytes >= 3 * BATCH_BYTES_MAX);
             assert!(budget.outbound_bytes_per_peer / 8 * 7 >= Lane::Bulk.frame_bytes_among(committee));
             let peers_bytes = committee.size() * elastic_bytes;
-            assert!(fixed_bytes(committee) + budget.connections_bytes + peers_bytes <= cap_bytes);
+            let clients_bytes = budget.clients_bytes - CLIENT_BYTES_MIN + budget.connections_bytes;
+            assert!(fixed_bytes(committee) + clients_bytes + peers_bytes <= cap_bytes);
+            assert_eq!(budget.among(committee), budget);
             assert!(cap_bytes <= 5 << 29, "{committee:?} leaves too little of 4 GiB for the ledger");
         }
     }
@@ -242,7 +261,7 @@ mod tests {
         let given = |budget: Budget, validators: usize| {
             let each =
                 budget.inbound_bytes_per_peer + budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
-            budget.connections_bytes + validators * each
+            budget.clients_bytes + budget.connections_bytes + validators * each
         };
         for validators in [1, 4, 49, 199, VALIDATORS_MAX] {
             let committee = Committee::new(validators);

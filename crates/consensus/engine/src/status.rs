@@ -64,6 +64,9 @@ pub struct Counters {
     pub view_change_reasons: ByCause,
     /// Those of them that the backstop brought about.
     pub backstop_turns: u64,
+    /// For how long each limit on payments under way has been reached.
+    #[serde(default)]
+    pub limited_ms: ByCause,
     pub batches_fetched: u64,
     /// Quorums that a relay brought before the votes did.
     pub quorums_relayed: u64,

@@ -190,7 +190,13 @@ impl Page<'_> {
             "Views, terms or rounds that were given up",
             engine.counters.view_changes,
         );
-        let Counters { view_change_reasons, wasted_bytes, .. } = &engine.counters;
+        let Counters { view_change_reasons, wasted_bytes, limited_ms, .. } = &engine.counters;
+        self.counters(
+            "limited_milliseconds",
+            "Time at each limit on payments under way",
+            "limit",
+            limited_ms,
+        );
         self.counters("view_change_reasons", "The same by reason", "reason", view_change_reasons);
         self.counters("wasted_bytes", "Bytes from peers that committed nothing", "cause", wasted_bytes);
         self.counter("backstop_turns", "Leaders that the backstop appointed", engine.counters.backstop_turns);

@@ -50,6 +50,8 @@ pub struct Recorder {
     kept_up: Instant,
     totals: Totals,
     next_snapshot: Instant,
+    /// For how long the gateway has been short of memory for submissions.
+    short_of_memory: Duration,
     /// When the last sample was taken, and the total of transfers then.
     sampled: (Instant, u64),
     waits: Vec<Duration>,
@@ -68,6 +70,7 @@ impl Recorder {
             totals: Totals::default(),
             next_snapshot: now,
             sampled: (now, 0),
+            short_of_memory: Duration::ZERO,
             waits: Vec::new(),
         }
     }
@@ -75,6 +78,12 @@ impl Recorder {
     /// When to call [`Self::publish`].
     pub fn deadline(&self) -> Instant {
         self.next_snapshot
+    }
+
+    /// Adds the gateway's limit to the engine's. Call it before each [`Self::publish`].
+    pub fn count_memory_limit(&mut self, is_reached: bool, engine: &mut EngineStatus) {
+        self.short_of_memory += SNAPSHOT_INTERVAL * u32::from(is_reached);
+        engine.counters.limited_ms.add("memory", self.short_of_memory.as_millis() as u64);
     }
 
     pub fn turned(&mut self, busy: Duration) {

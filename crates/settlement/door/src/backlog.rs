@@ -10,11 +10,11 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use switchyard_engine::Room;
-use switchyard_engine::budget::CLIENT_BYTES_MAX;
+use switchyard_engine::budget::CLIENT_BYTES_MIN;
 
 use crate::Queued;
 
-pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
+pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MIN / 4;
 /// How long a submission waits for room in the engine before it is answered `busy`. A burst takes about this long
 /// to widen the window. A stream floods until it has had no refusal for as long, and the window has room.
 pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(400);

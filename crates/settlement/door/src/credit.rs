@@ -10,7 +10,8 @@ pub const FIRST_CREDIT_BYTES: u64 = 64 << 10;
 /// What a stream may have waiting however little it is served. It keeps the door from running dry between two grants.
 pub(crate) const BACKLOG_BYTES_MIN: usize = 8 << 10;
 /// The most of the window's free room that one stream is offered. Credit cannot be taken back if the window then shrinks.
-pub(crate) const OFFERED_BYTES_MAX: usize = 1 << 20;
+/// But it must last for the client's round trip, and a stand-in may be in another region.
+pub(crate) const OFFERED_BYTES_MAX: usize = 2 << 20;
 
 /// The longest that a stream with pulses is silent while it is owed an answer. They carry its grants too.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(25);

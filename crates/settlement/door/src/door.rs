@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
-use switchyard_engine::budget::CLIENT_BYTES_MAX;
+use switchyard_engine::budget::CLIENT_BYTES_MIN;
 use switchyard_engine::{DropReason, Room};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 
@@ -104,8 +104,15 @@ pub struct Cut<T> {
 
 impl<T> Default for Door<T> {
     fn default() -> Self {
+        Self::new(CLIENT_BYTES_MIN)
+    }
+}
+
+impl<T> Door<T> {
+    /// Submissions without a sent answer may take so many bytes.
+    pub fn new(clients_bytes: usize) -> Self {
         Self {
-            allowance: Allowance::new(CLIENT_BYTES_MAX),
+            allowance: Allowance::new(clients_bytes),
             queues: Mutex::new(Queues {
                 backlogs: HashMap::default(),
                 bytes: 0,
@@ -172,11 +179,21 @@ impl<T: Queued> Door<T> {
         let (waiting_bytes, served_bytes) = backlog.map_or((0, 0), |its| (its.bytes, its.served_bytes()));
         let offered_bytes = (free_bytes / streams).min(OFFERED_BYTES_MAX);
         let backlog_bytes = (BACKLOG_BYTES_MIN + served_bytes + offered_bytes).min(BACKLOG_BYTES_MAX / 2);
-        // The margin is for a submission that begins on the last byte of credit, and for other streams' credit.
-        let kept_bytes = visitor.held.held_bytes() / HELD_PER_FREE_BYTE + 4 * BATCH_BYTES_MAX;
-        let memory_bytes = self.allowance.free_bytes().saturating_sub(kept_bytes) / HELD_PER_SENT_BYTE;
+        let memory_bytes = self.affordable_bytes(visitor.held.held_bytes());
         let bytes = backlog_bytes.saturating_sub(waiting_bytes).min(memory_bytes / streams);
         credit.renew(if is_owed { bytes } else { bytes.max(BACKLOG_BYTES_MIN) });
+    }
+
+    /// The credit that memory allows a client which holds so many bytes.
+    fn affordable_bytes(&self, held_bytes: usize) -> usize {
+        // The margin is for a submission that begins on the last byte of credit, and for other streams' credit.
+        let kept_bytes = held_bytes / HELD_PER_FREE_BYTE + 4 * BATCH_BYTES_MAX;
+        self.allowance.free_bytes().saturating_sub(kept_bytes) / HELD_PER_SENT_BYTE
+    }
+
+    /// Whether memory may be keeping a busy client's credit short.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.affordable_bytes(self.reserved_bytes()) < 4 * BATCH_BYTES_MAX
     }
 
     fn free_bytes(&self) -> usize {

@@ -53,7 +53,7 @@ impl Context {
             room,
             access: Access::start(sources.figures.clone(), &threads),
             submit_streams: Places::new(SUBMIT_STREAMS_MAX),
-            door: Door::default(),
+            door: Door::new(config.clients_bytes),
             batch_interval_us: AtomicU64::new(0),
             clock_wait: Default::default(),
             is_slow: AtomicBool::new(false),

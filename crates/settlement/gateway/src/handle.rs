@@ -25,7 +25,8 @@ pub struct Config {
     /// Required unless the listener is on loopback. Each new value takes the place of the last.
     pub tls: Option<watch::Receiver<Tls>>,
     pub buffer_cap_bytes: usize,
-    /// The part of it that clients' connections share.
+    /// The parts of it that clients' submissions and their connections share.
+    pub clients_bytes: usize,
     pub connections_bytes: usize,
     /// How many the limit on open files leaves them.
     pub sockets_max: usize,
@@ -207,6 +208,10 @@ impl Gateway {
     /// Call it with the engine's `is_line_queueing()` after every flush.
     pub fn set_line_queueing(&self, is_queueing: bool) {
         self.context.turns.line.is_queueing.store(is_queueing, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    pub fn is_short_of_memory(&self) -> bool {
+        self.context.door.is_short_of_memory()
     }
 
     /// Its terms of the buffer cap.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 pub use switchyard_door::{ANSWER_OVERHEAD_BYTES, PULSE_INTERVAL};
-use switchyard_engine::budget::CLIENT_BYTES_MAX;
+use switchyard_engine::budget::CLIENT_BYTES_MIN;
 
 pub const CONNECTIONS_MAX: usize = 512;
 /// Beyond the places of clients, one in so many more is for connections that have yet to make a call.
@@ -63,15 +63,15 @@ pub const REFUSAL_BYTES: usize = 256;
 pub const PENDING_TIME_MAX: Duration = Duration::from_secs(90);
 
 /// Submissions that wait for another, or for the earlier lines of their job.
-pub const OUT_OF_ORDER_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
+pub const OUT_OF_ORDER_BYTES_MAX: usize = CLIENT_BYTES_MIN / 4;
 /// They wait at least this long, since what they need may be on its way through another validator.
 pub const ORDER_WAIT_MIN: Duration = Duration::from_secs(2);
 /// The least time between two looks at what they need.
 pub const ORDER_REVIEW_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Retries whose block is known, and those for which a whole window must be searched.
-pub const RETRY_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
-pub const SEARCH_BYTES_MAX: usize = CLIENT_BYTES_MAX / 32;
+pub const RETRY_BYTES_MAX: usize = CLIENT_BYTES_MIN / 4;
+pub const SEARCH_BYTES_MAX: usize = CLIENT_BYTES_MIN / 32;
 /// How long a thread works on retries before it rests.
 pub const RETRY_SHIFT: Duration = Duration::from_millis(5);
 

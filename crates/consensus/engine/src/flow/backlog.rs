@@ -1,7 +1,8 @@
 //! Whether work queues on this machine or on its line. Liars can make batches late, but cause such a queue only by real load.
 
 use super::*;
-use crate::tuning::BURST_MEMORY;
+use crate::Room;
+use crate::tuning::{BURST_MEMORY, TICK};
 
 /// Work that has waited for so many ticks is in a queue. Ticks leave out the time in which the process did not run.
 const TICKS_MAX: u32 = 2;
@@ -28,7 +29,24 @@ fn time<T: Copy>(timed: &mut Option<(T, u32)>, is_waiting: impl Fn(T) -> bool, n
 }
 
 impl Core {
-    /// Call it every [`TICK`](crate::tuning::TICK).
+    /// Notes which limits keep payments waiting. Call it every [`TICK`].
+    pub(super) fn count_limits(&mut self) {
+        let (now, me, mempool, line) = (self.now, self.me(), &self.mempool, &self.peers.line);
+        let (room, narrowed) = (mempool.room(now), self.room());
+        let is_pipeline_full = || mempool.fills_pipeline(self.chain.tree.pinned_bytes());
+        let limits = [
+            ("pool", mempool.pool.own_room_bytes() < 2 * Room::RESERVED_BYTES),
+            ("window", room.window_bytes == 0),
+            ("line", narrowed.line_bytes == 0 || line.is_too_soon(now, &narrowed)),
+            ("ration", mempool.is_rationed(now, me)),
+            ("pipeline", self.leader == Some(me) && is_pipeline_full()),
+        ];
+        for (limit, _) in limits.into_iter().filter(|(_, is_reached)| *is_reached) {
+            self.counters.limited_ms.add(limit, TICK.as_millis() as u64);
+        }
+    }
+
+    /// Call it every [`TICK`].
     pub(super) fn watch_backlog(&mut self) {
         let (tree, pool) = (&self.chain.tree, &self.mempool.pool);
         let is_unexecuted = |id| tree.get(id).is_some_and(|node| node.executed.is_none());

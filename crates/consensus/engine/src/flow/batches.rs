@@ -49,10 +49,14 @@ impl Core {
         if self.has_closed_its_door() || self.is_returning() {
             return Err(DropReason::Behind);
         }
-        let waiting_bytes = self.is_carrying().then(|| self.mempool.pool.own_loose_bytes());
-        Some(self.peers.line.narrow(self.now, self.mempool.room(self.now), self.copies(), waiting_bytes))
+        Some(self.room())
             .filter(|room| room.bytes > 0 && !self.peers.line.is_too_soon(self.now, room))
             .ok_or(DropReason::Busy)
+    }
+
+    pub(super) fn room(&self) -> Room {
+        let waiting_bytes = self.is_carrying().then(|| self.mempool.pool.own_loose_bytes());
+        self.peers.line.narrow(self.now, self.mempool.room(self.now), self.copies(), waiting_bytes)
     }
 
     pub(super) fn add_checked(&mut self, batch: Verified<Batch>, origin: Option<ValidatorId>) {
@@ -148,6 +152,7 @@ impl Core {
     pub(super) fn commit_batches(&mut self, step: &Step, before: Height) {
         let used = &step.proposal.batches[..step.execution.batches_used as usize];
         used.iter().for_each(|batch| self.own_batches.commit(self.now, batch.id));
+        self.mempool.pool.credit.follow(self.chain.epochs.current().version);
         self.mempool.pool.credit.pass_time(step.proposal.time);
         used.iter().for_each(|&batch| self.mempool.pool.credit.note_commit(batch));
         let age = self.peers.network_time(self.now) - step.proposal.time;

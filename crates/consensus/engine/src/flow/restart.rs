@@ -107,6 +107,7 @@ impl Core {
             config,
         };
         core.recovery.marked = marked;
+        core.mempool.pool.credit.follow(core.chain.epochs.current().version);
         core.mempool.pool.credit.restore(saved.ending.lessees, core.chain.tip.time);
         if let Some(reason) = standstill {
             tracing::warn!(reason, "standing still until its peers have supplied what its disk has lost");

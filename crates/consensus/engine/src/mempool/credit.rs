@@ -4,7 +4,8 @@
 //! owes only what a quorum holds, so the bound on a censor's delay needs room at every peer for all that an origin admits.
 //!
 //! 1. An origin *earns* as many bytes as it had among the last [`EARNING_BYTES`] that were committed.
-//! 2. It gets *leases* on that much room, if so much is free. No room is leased twice.
+//! 2. It gets *leases* on that much room, if so much is free. No room is leased twice. From version 5 on, each earned byte
+//!    stands for [`GAIN`] bytes of room.
 //! 3. It admits payments only for room that it has both earned and leased.
 //! 4. A lease ends a payment's lifetime after it was last earned. So a leader can stop an origin from admitting more, but
 //!    cannot take the room of what it has admitted.
@@ -15,18 +16,22 @@
 use std::collections::VecDeque;
 
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
-use switchyard_types::{BatchRef, Committee, Timestamp, ValidatorId};
+use switchyard_types::{BatchRef, Committee, FormatVersion, Timestamp, ValidatorId};
 
 use super::pool::cost;
-use crate::budget::LENT_BYTES_MAX;
+use crate::budget::{LENT_BYTES_MAX, LENT_BYTES_SINCE_V5};
 
+/// All that can be leased, in earned bytes.
+const ROOM_BYTES: usize = LENT_BYTES_MAX - LENT_BYTES_SINCE_V5;
+/// Earning takes under half a second of a heavy load. A backlog needs room for twice an origin's rate, on a slow way to the leader.
+const GAIN: usize = LENT_BYTES_MAX / ROOM_BYTES;
 /// Half of the room, so that the other half is free for those who take over the clients of failed origins.
-const EARNING_BYTES: usize = LENT_BYTES_MAX / 2;
+const EARNING_BYTES: usize = ROOM_BYTES / 2;
 /// A busy origin has earned at least one part in so many.
 const BUSY_ORIGINS_MAX: usize = 8;
 /// An origin that has earned less than one lease gets none, since its share is enough for so small a part of the load.
 const LEASE_BYTES: usize = 512 << 10;
-/// Room for over 150,000 plain transfers a second, 150 ms from the leader.
+/// An origin then admits no more than fits a leader's pipeline, so one commit can serve the whole of a censored queue.
 const LEASES_PER_ORIGIN_MAX: usize = 8;
 
 struct Lease {
@@ -43,6 +48,7 @@ pub struct Credit {
     bytes: usize,
     leases: Vec<Lease>,
     time: Timestamp,
+    gain: usize,
 }
 
 fn leases_for(earned_bytes: usize) -> usize {
@@ -52,7 +58,18 @@ fn leases_for(earned_bytes: usize) -> usize {
 impl Credit {
     pub fn new(committee: Committee) -> Self {
         let (committed, bytes, leases) = Default::default();
-        Self { committed, earned_bytes: vec![0; committee.numbers()], bytes, leases, time: Timestamp(0) }
+        let earned_bytes = vec![0; committee.numbers()];
+        Self { committed, earned_bytes, bytes, leases, time: Timestamp(0), gain: 1 }
+    }
+
+    /// Takes the active `version`. Before version 5, peers may run a release that has less room.
+    pub fn follow(&mut self, version: FormatVersion) {
+        self.gain = if version >= FormatVersion::V5 { GAIN } else { 1 };
+    }
+
+    /// What all origins together may have beyond their shares.
+    pub fn lent_bytes_max(&self) -> usize {
+        ROOM_BYTES * self.gain
     }
 
     /// Rule 4. Call it with the `time` of each committed proposal, before its batches are noted.
@@ -82,7 +99,7 @@ impl Credit {
             self.bytes -= bytes as usize;
         }
         let wanted = self.leases_of(source)..leases_for(self.earned_bytes[source.index()]);
-        let granted = wanted.take(LENT_BYTES_MAX / LEASE_BYTES - self.leases.len());
+        let granted = wanted.take(ROOM_BYTES / LEASE_BYTES - self.leases.len());
         self.leases.extend(granted.map(|rank| Lease { origin: source, rank, earned: self.time }));
     }
 
@@ -104,18 +121,18 @@ impl Credit {
 
     /// What every validator takes from `origin` beyond its share.
     pub fn leased_bytes(&self, origin: ValidatorId) -> usize {
-        self.leases_of(origin) * LEASE_BYTES
+        self.leases_of(origin) * LEASE_BYTES * self.gain
     }
 
     /// Rule 3: what `origin` may fill beyond its share.
     pub fn usable_bytes(&self, origin: ValidatorId) -> usize {
-        self.leased_bytes(origin).min(self.earned_bytes[origin.index()])
+        self.leased_bytes(origin).min(self.earned_bytes[origin.index()] * self.gain)
     }
 
     /// The largest part of the load that may move to `me`: that of an origin that `is_away`, or what `me` has lately lost.
     pub fn vacated_share(&self, me: ValidatorId, is_away: impl Fn(ValidatorId) -> bool) -> f64 {
         let earned = self.earned_bytes.get(me.index()).unwrap_or(&0);
-        let lost = self.leased_bytes(me).saturating_sub(earned + LEASE_BYTES);
+        let lost = (self.leases_of(me) * LEASE_BYTES).saturating_sub(earned + LEASE_BYTES);
         let earners = (0..).map(ValidatorId).zip(self.earned_bytes.iter().copied());
         let left = earners.filter(|&(origin, bytes)| bytes > lost && origin != me && is_away(origin));
         left.map(|(_, bytes)| bytes).max().unwrap_or(lost) as f64 / self.bytes.max(1) as f64
@@ -163,8 +180,19 @@ mod tests {
         assert_eq!(fill_after(pool, LIFETIME, 1, 5), 0, "a lease has ended before its payments");
         assert_eq!(pool.credit.usable_bytes(ValidatorId(5)), 0, "it admits what its peers have no room for");
         assert_eq!(fill_after(pool, LIFETIME + crate::ms(1), 1, 5), 42, "a loan has outlasted its credit");
-        assert!(pool.loose_bytes() <= 5 * SHARE_BYTES + LENT_BYTES_MAX);
+        assert!(pool.loose_bytes() <= 5 * SHARE_BYTES + ROOM_BYTES);
         assert_eq!([1, 5].map(|origin| pool.credit.is_busy(ValidatorId(origin))), [false, true]);
+    }
+
+    #[test]
+    fn version_5_triples_each_lease_and_all_loans_together_stay_within_their_room() {
+        let pool = &mut Pool::new(ValidatorId(0), Committee::new(7), SHARE_BYTES);
+        pool.credit.follow(FormatVersion::V4);
+        assert_eq!(fill_after(pool, Duration::ZERO, 200, 1), 52);
+        pool.credit.follow(FormatVersion::V5);
+        let fill = |origin| fill_after(pool, Duration::ZERO, 200, origin);
+        assert_eq!([1, 2, 3, 4, 5].map(fill), [135 - 52, 135, 135, 135, 10]);
+        assert!(pool.loose_bytes() <= 5 * SHARE_BYTES + LENT_BYTES_MAX);
     }
 
     #[test]

@@ -54,6 +54,11 @@ impl Load {
         (self.all > peak * NEAR_PEAK).then_some((peak * time.as_secs_f64()) as usize)
     }
 
+    /// What the network has lately committed in this `time` at best. The load falls while a member fails over, but this stays.
+    pub fn peak_bytes(&self, time: Duration) -> f64 {
+        self.peak * time.as_secs_f64()
+    }
+
     /// Whether so many bytes of this validator's own in this `time` are over twice its usual rate, and no mere chance.
     pub fn is_surge(&self, own_bytes: usize, time: Duration) -> bool {
         own_bytes as f64 > 2.0 * self.own * time.as_secs_f64() + CHANCE_BYTES

@@ -45,9 +45,10 @@ const DEALING_BYTES_PER_SECOND_MIN: f64 = 30e6;
 /// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second.
 const OWN_SPARE_PARTS: f64 = 32.0;
 const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
-/// A member's clients all move to one stand-in, and bring what they sent in this time. Its window would take several commit
-/// times to grow so far.
-const VACATED_SECONDS: f64 = 0.5;
+/// A member's clients all move to one stand-in, and bring what they sent in two commit times, within these bounds. Its
+/// window would take several commit times to grow so far.
+const VACATED_TIME_MIN: Duration = Duration::from_millis(500);
+const VACATED_TIME_MAX: Duration = Duration::from_secs(2);
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
 /// batches cannot throttle the origin.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
@@ -110,6 +111,7 @@ pub struct Mempool {
     surged: Option<Time>,
     /// The part of the load that may be about to move to this validator, as of the last review.
     pub vacated_share: f64,
+    vacated_time: Duration,
     /// Since when this validator has always had a late batch, if it was sending little then.
     passed_over: Option<Time>,
     rations: Rations,
@@ -134,6 +136,7 @@ impl Mempool {
             detour: Duration::ZERO,
             surged: None,
             vacated_share: 0.0,
+            vacated_time: VACATED_TIME_MIN,
             passed_over: None,
             rations: Rations::new(committee),
             load: Load::default(),
@@ -157,8 +160,7 @@ impl Mempool {
         let parts = self.load.bytes_per_own_byte().clamp(1, self.committee.size());
         let spare = spare.max(PIPELINE_BYTES_MIN / 2 / parts);
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
-        let vacated = self.load.bytes_per_second(now) * self.vacated_share * VACATED_SECONDS;
-        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + vacated as usize;
+        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + self.vacated_bytes();
         let window = self.own_window.bytes(spare, brief);
         let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
@@ -167,6 +169,10 @@ impl Mempool {
             window_bytes: window.saturating_sub(used),
             line_bytes: usize::MAX,
         }
+    }
+
+    fn vacated_bytes(&self) -> usize {
+        (self.load.peak_bytes(self.vacated_time) * self.vacated_share) as usize
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
@@ -197,6 +203,11 @@ impl Mempool {
     fn pipeline_bytes(&self) -> usize {
         let brief = self.load.capacity_bytes(QUEUEING_MAX);
         self.pipeline.bytes(PIPELINE_BYTES_MIN, brief).clamp(BATCH_BYTES_MAX, PIPELINE_BYTES_MAX)
+    }
+
+    /// Whether a leader with so many bytes under way has no room for a full batch.
+    pub fn fills_pipeline(&self, pinned_bytes: usize) -> bool {
+        pinned_bytes + BATCH_BYTES_MAX > self.pipeline_bytes()
     }
 
     /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,
@@ -333,8 +344,14 @@ impl Mempool {
             (outlook.trip + self.detour + QUEUEING_MAX, 2 * outlook.round_trip + QUEUEING_MAX);
         // The proposal's way to this validator is a part of both times.
         let stay_max = own_wait_max + age.saturating_sub(outlook.trip / 2);
+        self.vacated_time =
+            (2 * (outlook.trip + outlook.round_trip)).clamp(VACATED_TIME_MIN, VACATED_TIME_MAX);
         let lateness = own_wait.saturating_sub(own_wait_max);
         self.own_window.commit(outlook.now, Sample { bytes: own_bytes, stay_max, lateness, has_backlog });
+        // A stand-in keeps the vacated room, since its own commits end the other's share before they have widened its window.
+        if self.pool.credit.is_busy(self.me) && !self.own_window.is_congested(outlook.now) {
+            self.own_window.widen_to(self.vacated_bytes());
+        }
         let (bytes, lateness) = (step.proposal.batch_bytes(), age.saturating_sub(age_max));
         self.pipeline.commit(outlook.now, Sample { bytes, stay_max: age_max, lateness, has_backlog });
         self.deadline.note_commit();

@@ -13,7 +13,6 @@ use switchyard_types::*;
 
 use super::credit::Credit;
 use super::manifests;
-use crate::budget::LENT_BYTES_MAX;
 use crate::tuning::LOOSE_LIFETIME;
 use crate::waste::Waste;
 use crate::wire::BatchNumber;
@@ -187,7 +186,7 @@ impl Pool {
     fn can_lend(&self, id: BatchId) -> bool {
         let lent: usize =
             self.shares.iter().map(|its| its.loose_bytes.saturating_sub(self.share_bytes)).sum();
-        lent + cost(id) <= LENT_BYTES_MAX
+        lent + cost(id) <= self.credit.lent_bytes_max()
     }
 
     /// A busy origin fills its room while its proposed batches use none, and a failed view then gives those back. So they may

@@ -81,6 +81,11 @@ impl Window {
         }
     }
 
+    /// For a load that the network has carried through another validator.
+    pub fn widen_to(&mut self, bytes: usize) {
+        self.limit_bytes = self.limit_bytes.max(bytes as f64);
+    }
+
     /// Call it before a new view's first commit. Batches that have waited for a leader have not queued.
     pub fn end_outage(&mut self) {
         self.last_commit = self.last_commit + BURST_MEMORY;

@@ -1,3 +1,5 @@
+use switchyard_engine::budget::{Budget, usual_cap_bytes};
+
 use super::*;
 use crate::backlog::{CREDITED_WAIT_MAX, ROOM_WAIT_MAX, TURN_WAIT_MAX};
 
@@ -123,7 +125,7 @@ fn clients_that_hold_all_they_can_leave_memory_for_one_that_holds_little() {
         let reserve = |visitor: &Visitor| door.admit(now, visitor, visitor.calls, None, 150).reserve(150);
         let visitors: Vec<_> = (0..hoarders).map(|_| door.new_visitor()).collect();
         let _held: Vec<_> = visitors.iter().cycle().take(100_000).filter_map(reserve).collect();
-        assert!((CLIENT_BYTES_MAX * 7 / 8..CLIENT_BYTES_MAX).contains(&door.reserved_bytes()));
+        assert!((CLIENT_BYTES_MIN * 7 / 8..CLIENT_BYTES_MIN).contains(&door.reserved_bytes()));
         assert!(reserve(&visitors[0]).is_none() && reserve(&door.new_visitor()).is_some());
     }
 }
@@ -187,6 +189,23 @@ fn what_was_sent_on_credit_outlasts_a_stall_but_not_a_validator_that_is_behind()
     assert!(is_refused(DropReason::Behind, ROOM_WAIT_MAX + STEP));
 }
 
+/// That is twice a busy member's load on the busiest night, for over a second.
+#[test]
+fn the_usual_cap_gives_one_client_credit_for_100_000_open_transfers() {
+    let committee = switchyard_types::Committee::new(49);
+    let budget = Budget::new(usual_cap_bytes(committee), committee).unwrap();
+    for (clients_bytes, suffices) in [(CLIENT_BYTES_MIN, false), (budget.clients_bytes, true)] {
+        let door = Door::<Ticket>::new(clients_bytes);
+        let Eager { visitor, stream, mut credit, .. } = Eager::new(&door);
+        let (now, mut held) = (Instant::now(), Vec::new());
+        while held.len() < 100_000 && credit.unused_bytes() > 0 {
+            held.push(door.admit(now, &visitor, stream, Some(&mut credit), 220).reserve(220).unwrap());
+            door.grant(&visitor, stream, &mut credit, true);
+        }
+        assert_eq!((held.len() == 100_000, door.is_short_of_memory()), (suffices, !suffices));
+    }
+}
+
 #[test]
 fn credit_ends_before_memory_does_unless_the_stream_is_owed_nothing() {
     let (door, start) = (Door::default(), Instant::now());
@@ -196,7 +215,7 @@ fn credit_ends_before_memory_does_unless_the_stream_is_owed_nothing() {
         clients.iter_mut().for_each(|client| client.send(&door, now, 0));
         door.cut(now);
     }
-    assert!(door.reserved_bytes() > CLIENT_BYTES_MAX * 7 / 8);
+    assert!(door.reserved_bytes() > CLIENT_BYTES_MIN * 7 / 8);
     let Eager { visitor, stream, credit, .. } = &mut clients[0];
     for is_owed in [true, false] {
         door.grant(visitor, *stream, credit, is_owed);

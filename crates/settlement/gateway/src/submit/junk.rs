@@ -21,7 +21,7 @@ use crate::read::Source;
 use crate::stored::behind;
 
 /// The part of the clients' room that junk can fill.
-const WAITING_BYTES_MAX: usize = switchyard_engine::budget::CLIENT_BYTES_MAX / 8;
+const WAITING_BYTES_MAX: usize = switchyard_engine::budget::CLIENT_BYTES_MIN / 8;
 
 pub struct Junk {
     suspects: UnboundedSender<(Ticket, Charge)>,

@@ -70,6 +70,7 @@ impl Validator {
             me: ValidatorId(0),
             tls,
             buffer_cap_bytes: 1 << 28,
+            clients_bytes: switchyard_engine::budget::CLIENT_BYTES_MIN,
             connections_bytes: CONNECTIONS_BYTES,
             sockets_max: usize::MAX,
         };

@@ -94,6 +94,7 @@ pub struct Figures {
     pub view_changes: u64,
     /// What the mean honest validator has counted, by name.
     pub view_change_reasons: BTreeMap<String, f64>,
+    pub limited_ms: BTreeMap<String, f64>,
     pub wasted_bytes: BTreeMap<String, f64>,
     validators: usize,
     tallies: Vec<Tally>,
@@ -150,14 +151,17 @@ impl Figures {
         bytes / self.validators as u64 / self.committed().max(1)
     }
 
-    /// The causes of at least one wasted byte for each committed transfer, and the reasons for view changes.
+    /// The causes of at least one wasted byte for each committed transfer, the reasons for view changes, and all validators'
+    /// time at each limit.
     pub fn causes(&self) -> String {
         let wasted =
             self.wasted_bytes.iter().map(|(cause, bytes)| (cause, bytes / self.committed().max(1) as f64));
         let wasted =
             wasted.filter(|(_, each)| *each >= 1.0).map(|(cause, each)| format!("{cause}={each:.0}"));
         let reasons = self.view_change_reasons.iter().map(|(reason, count)| format!("{reason}:{count:.1}"));
-        Vec::from_iter(wasted.chain(reasons)).join(" ")
+        let all = |mean: f64| mean * self.validators as f64;
+        let limits = self.limited_ms.iter().map(|(limit, ms)| format!("{limit}:{:.0}ms", all(*ms)));
+        Vec::from_iter(wasted.chain(reasons).chain(limits)).join(" ")
     }
 
     fn committed(&self) -> u64 {
@@ -238,6 +242,7 @@ impl Cluster {
             usage: self.usage,
             view_changes: changes[validators / 2],
             view_change_reasons: mean(|counters| &counters.view_change_reasons),
+            limited_ms: mean(|counters| &counters.limited_ms),
             wasted_bytes: mean(|counters| &counters.wasted_bytes),
             validators,
             tallies,

@@ -111,10 +111,10 @@ impl Queued for Ticket {
 }
 
 impl Gateway {
-    pub fn new() -> Self {
-        let (door, streams, pending, out_of_order) = Default::default();
+    pub fn new(clients_bytes: usize) -> Self {
+        let (streams, pending, out_of_order) = Default::default();
         Self {
-            door,
+            door: Door::new(clients_bytes),
             is_draining: false,
             origin: Instant::now(),
             streams,

@@ -50,7 +50,7 @@ impl Cluster {
         }
         self.machines[machine].process = Some(Process {
             vouched,
-            gateway: Gateway::new(),
+            gateway: Gateway::new(self.setup.budget().clients_bytes),
             limited: None,
             schemer: None,
             pinned: engine.epochs().clone(),

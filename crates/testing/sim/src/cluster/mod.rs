@@ -67,6 +67,8 @@ pub struct Setup {
     pub retain: Option<Duration>,
     /// Gives the validators the smallest cap on buffers that they accept, in place of the default.
     pub is_cramped: bool,
+    /// Each origin's share of the pool, so that a few validators can stand for many.
+    pub share_bytes: Option<usize>,
     /// A liar runs the true engine, and so keeps to this too.
     pub pace_floor: Duration,
     /// No Byzantine module hears that its leader is late, so the backstop must do the deadline's work.
@@ -92,6 +94,7 @@ impl Setup {
             retain: None,
             map: None,
             is_cramped: false,
+            share_bytes: None,
             pace_floor: switchyard_engine::PACE_FLOOR,
             is_gullible: false,
             hardware: None,
@@ -123,7 +126,8 @@ impl Setup {
         let committee = Committee::new(self.validators);
         let least = Budget::new(0, committee).expect_err("nothing fits in no room").needed_bytes;
         let cap_bytes = if self.is_cramped { least } else { usual_cap_bytes(committee) };
-        Budget::new(cap_bytes, committee).expect("the cap suffices")
+        let budget = Budget::new(cap_bytes, committee).expect("the cap suffices");
+        Budget { pool_bytes_per_peer: self.share_bytes.unwrap_or(budget.pool_bytes_per_peer), ..budget }
     }
 }
 

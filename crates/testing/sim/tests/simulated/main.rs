@@ -4,6 +4,7 @@
 mod admission;
 mod allocator;
 mod ambition;
+mod backlogs;
 mod banking;
 mod busy_machines;
 mod carried_junk;
