@@ -140,6 +140,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Rewriting the manual](decisions/rewriting-the-manual.md)
 - [Rival forks](decisions/rival-forks.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
+- [Room for a backlog](decisions/room-for-a-backlog.md)
 - [Running beside one release](decisions/running-beside-one-release.md)
 - [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
 - [Shortening the manual](decisions/shortening-the-manual.md)
