@@ -763,6 +763,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A payer's month](checks/a-payers-month.md)
 - [A reader of three fixes](checks/a-reader-of-three-fixes.md)
 - [A reading of the last fixes](checks/a-reading-of-the-last-fixes.md)
+- [A referee of sealed ancestors, and lies against the new rules](checks/a-referee-of-sealed-ancestors.md)
 - [A scripted year](checks/a-scripted-year.md)
 - [A second look at holds and deals](checks/a-second-look-at-holds-and-deals.md)
 - [A second reading of the fixes for wrong answers](checks/a-second-reading.md)
