@@ -759,6 +759,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 
 ## Checks
 
+- [A check of the client's new core](checks/the-new-client.md)
 - [A check of the clocks' rules and of catching up](checks/clocks-and-catching-up.md)
 - [A payer's month](checks/a-payers-month.md)
 - [A reader of three fixes](checks/a-reader-of-three-fixes.md)

@@ -125,7 +125,8 @@ impl Keys for Crowding {
             self.net.set(0, Stalled);
             let (client, payment) = (self.net.client.clone(), self.net.payment(1, None));
             for (client, payment) in std::iter::repeat_n((client, payment), 60_000) {
-                let mut call = unconstrained(async move { drop(client.submit(&payment, None).await) }).boxed();
+                let mut call =
+                    unconstrained(async move { drop(client.submit(&payment, None).await) }).boxed();
                 assert!((&mut call).now_or_never().is_none());
                 self.crowd.lock().push(call);
             }
