@@ -18,6 +18,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 ## Decisions
 
 - [A client refuses rival chains](decisions/a-client-refuses-rival-chains.md)
+- [A client with state for each stream](decisions/a-client-with-state-for-each-stream.md)
 - [A far switch on an idle chain](decisions/a-far-switch.md)
 - [A feed for one account](decisions/a-feed-for-one-account.md)
 - [A feed needs no lease](decisions/a-feed-needs-no-lease.md)
@@ -32,6 +33,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A message without a copy](decisions/a-message-without-a-copy.md)
 - [A pace for reads](decisions/a-pace-for-reads.md)
 - [A pace that swung](decisions/a-pace-that-swung.md)
+- [A path for data that a third of the relays cannot narrow](decisions/a-path-that-liars-cannot-narrow.md)
 - [A second path for links that lose packets](decisions/a-second-path.md)
 - [A short genesis](decisions/a-short-genesis.md)
 - [A start applies deltas to a snapshot](decisions/deltas.md)
@@ -138,6 +140,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Rewriting the manual](decisions/rewriting-the-manual.md)
 - [Rival forks](decisions/rival-forks.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
+- [Room for a backlog](decisions/room-for-a-backlog.md)
 - [Running beside one release](decisions/running-beside-one-release.md)
 - [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
 - [Shortening the manual](decisions/shortening-the-manual.md)
@@ -756,10 +759,12 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 
 ## Checks
 
+- [A check of the client's new core](checks/the-new-client.md)
 - [A check of the clocks' rules and of catching up](checks/clocks-and-catching-up.md)
 - [A payer's month](checks/a-payers-month.md)
 - [A reader of three fixes](checks/a-reader-of-three-fixes.md)
 - [A reading of the last fixes](checks/a-reading-of-the-last-fixes.md)
+- [A referee of sealed ancestors, and lies against the new rules](checks/a-referee-of-sealed-ancestors.md)
 - [A scripted year](checks/a-scripted-year.md)
 - [A second look at holds and deals](checks/a-second-look-at-holds-and-deals.md)
 - [A second reading of the fixes for wrong answers](checks/a-second-reading.md)
@@ -779,6 +784,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Settling, tried as a user](checks/settling-as-a-user.md)
 - [Six reports on long service](checks/six-reports-on-long-service.md)
 - [Small tests for large loads](checks/small-tests-for-large-loads.md)
+- [Standbys, roles, recalls and institutions](checks/banks-standbys-and-institutions.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
 - [The adapter's new rules](checks/the-adapter-s-new-rules.md)

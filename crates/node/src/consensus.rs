@@ -151,6 +151,7 @@ impl<R: Interposer> Consensus<'_, R> {
         match output {
             Output::Send { to, lane, frame } => self.interposer.send(&mut self.transport, to, lane, &frame),
             Output::Deal(deal) => self.interposer.deal(&mut self.transport, &deal),
+            Output::Code(job) => self.workers.code(job),
             Output::Check { job, batches } => self.workers.check(job, batches),
             Output::Ledger(job) => self.workers.run(job),
             Output::Write { records, ticket } => {
@@ -186,7 +187,8 @@ impl<R: Interposer> Consensus<'_, R> {
     fn record(&mut self) {
         let now = Instant::now();
         if now >= self.recorder.deadline() {
-            let status = self.engine.status(self.clock.now());
+            let mut status = self.engine.status(self.clock.now());
+            self.recorder.count_memory_limit(self.gateway.is_short_of_memory(), &mut status);
             self.recorder.publish(now, status, &self.transport, self.workers, self.gateway.buffered_bytes());
         }
         self.recorder.turned(now - self.transport.woke());

@@ -92,8 +92,13 @@ pub struct Figures {
     pub usage: Usage,
     /// As the median validator has counted them.
     pub view_changes: u64,
+    /// The most that one honest machine has sent.
+    pub busiest_bytes: u64,
+    /// How long each large batch took to reach a quorum of honest validators, in order.
+    pub spreads: Vec<Duration>,
     /// What the mean honest validator has counted, by name.
     pub view_change_reasons: BTreeMap<String, f64>,
+    pub limited_ms: BTreeMap<String, f64>,
     pub wasted_bytes: BTreeMap<String, f64>,
     validators: usize,
     tallies: Vec<Tally>,
@@ -150,14 +155,17 @@ impl Figures {
         bytes / self.validators as u64 / self.committed().max(1)
     }
 
-    /// The causes of at least one wasted byte for each committed transfer, and the reasons for view changes.
+    /// The causes of at least one wasted byte for each committed transfer, the reasons for view changes, and all validators'
+    /// time at each limit.
     pub fn causes(&self) -> String {
         let wasted =
             self.wasted_bytes.iter().map(|(cause, bytes)| (cause, bytes / self.committed().max(1) as f64));
         let wasted =
             wasted.filter(|(_, each)| *each >= 1.0).map(|(cause, each)| format!("{cause}={each:.0}"));
         let reasons = self.view_change_reasons.iter().map(|(reason, count)| format!("{reason}:{count:.1}"));
-        Vec::from_iter(wasted.chain(reasons)).join(" ")
+        let all = |mean: f64| mean * self.validators as f64;
+        let limits = self.limited_ms.iter().map(|(limit, ms)| format!("{limit}:{:.0}ms", all(*ms)));
+        Vec::from_iter(wasted.chain(reasons).chain(limits)).join(" ")
     }
 
     fn committed(&self) -> u64 {
@@ -213,6 +221,8 @@ impl Cluster {
         };
         let (before, counted) = (view_changes(self), counters(self));
         self.usage = Usage::default();
+        self.sent_bytes.clear();
+        self.spread.times.clear();
         self.crowds.iter_mut().for_each(|paying| paying.tally = Tally::default());
         self.run_for(span);
         let mut tallies = Vec::from_iter(self.crowds.iter_mut().map(|paying| mem::take(&mut paying.tally)));
@@ -220,6 +230,10 @@ impl Cluster {
         let mut changes = view_changes(self);
         changes.iter_mut().zip(before).for_each(|(count, before)| *count = count.saturating_sub(before));
         changes.sort_unstable();
+        let honest = self.sent_bytes.iter().filter(|(machine, _)| self.is_honest(**machine));
+        let busiest_bytes = honest.map(|(_, bytes)| *bytes).max().unwrap_or(0);
+        let mut spreads = mem::take(&mut self.spread.times);
+        spreads.sort_unstable();
         let (validators, counters) = (self.setup.validators, counters(self));
         let mean = |family: fn(&Counters) -> &ByCause| {
             let mut means = BTreeMap::<String, f64>::new();
@@ -234,10 +248,13 @@ impl Cluster {
             means
         };
         Figures {
+            busiest_bytes,
+            spreads,
             span,
             usage: self.usage,
             view_changes: changes[validators / 2],
             view_change_reasons: mean(|counters| &counters.view_change_reasons),
+            limited_ms: mean(|counters| &counters.limited_ms),
             wasted_bytes: mean(|counters| &counters.wasted_bytes),
             validators,
             tallies,

@@ -111,10 +111,10 @@ impl Queued for Ticket {
 }
 
 impl Gateway {
-    pub fn new() -> Self {
-        let (door, streams, pending, out_of_order) = Default::default();
+    pub fn new(clients_bytes: usize) -> Self {
+        let (streams, pending, out_of_order) = Default::default();
         Self {
-            door,
+            door: Door::new(clients_bytes),
             is_draining: false,
             origin: Instant::now(),
             streams,
@@ -254,6 +254,9 @@ impl Cluster {
     pub(super) fn hand_over(&mut self, machine: MachineId, batch: Verified<Batch>) {
         self.log(Detail::Events, format_args!("{machine} is given batch {}", Brief(&batch.id().digest)));
         self.process(machine).gateway.door.use_room(batch.bytes().len());
+        if self.is_limited() {
+            self.spread.begin(self.now(), batch.id());
+        }
         self.give(machine, Input::Submit(batch));
     }
 
