@@ -87,7 +87,7 @@ The figures are of its second tuning, and the patch is of its third, which did n
 ## What it costs
 
 - An origin sends 1.84 times its batches and not 1.45, and codes and hashes over three times their bytes. Paths are one or two hashes longer.
-- Seventeen validators can make an author deal flat, so sixteen liars that beg can nearly always do so. That costs about 100 ms.
+- Seventeen validators can make an author deal flat, and nine liars that beg can get that many to ask for it. That costs about 100 ms.
 - After its probation an author tries the circles again. Liars that have waited for that delay the batches of the next 200 ms by about 200 ms, at ever longer intervals.
 - Relays that are less than 120 ms late are not blamed, and a third of them add their lateness twice.
 - While a peer speaks wire version 8, only the repair by peers applies.

@@ -100,6 +100,8 @@ pub enum Kind {
     LateRelay,
     /// Passes on one piece every few milliseconds, so that more always seem to be coming
     TricklingRelay,
+    /// Works out the flat pieces of others' parcels, and deals them as if their authors had
+    Flatten,
 }
 
 impl Kind {
@@ -176,6 +178,7 @@ impl Kind {
             Self::SelectiveRelay => Box::new(SelectiveRelay),
             Self::LateRelay => Box::new(LateRelay),
             Self::TricklingRelay => Box::new(TricklingRelay),
+            Self::Flatten => Box::<Flatten>::default(),
             Self::Hoard | Self::Deaf | Self::CheatClients => return None,
         })
     }

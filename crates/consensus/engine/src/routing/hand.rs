@@ -251,16 +251,16 @@ impl Hand {
             // It is not even checked, unless it may show that its author has signed a rival.
             let is_surplus =
                 held.is_whole() && piece.signature == held.signature && index < held.shape.pieces;
-            held.has(index) || is_surplus && !may_pass()
+            held.has(index) && !(from == self.author && held.awaits_flat(index)) || is_surplus && !may_pass()
         };
-        let is_new = serial > self.floor
+        let is_true = serial > self.floor
             && !self.parcels.get(&serial).is_some_and(is_useless)
             && self.admit(now, from, piece, epochs)?;
         let held = self.parcels.get_mut(&serial);
         let Some(held) = held.filter(|held| held.label == piece.label && index < held.shape.pieces) else {
             return Ok(false);
         };
-        let tier = held.shape.tier_of(index);
+        let (tier, is_new) = (held.shape.tier_of(index), is_true && !held.has(index));
         let (seat, was_unsettled) =
             (self.plans.seat(me, &held.label, &self.neighbours), held.review.is_some());
         let relay = seat.map(|seat| seat.plan.piece_relay(seat.circle, &piece.label, index, &held.shape));
@@ -270,19 +270,18 @@ impl Hand {
         let mut is_waste = is_repair && held.note_repaired();
         if is_new {
             held.keep(index, frame, relay == Some(me) && tier == Tier::Reserve);
-            self.wants.note_piece(now, serial, tier == Tier::Flat && !is_repair);
         }
         match seat {
             None => {}
-            Some(_) if tier == Tier::Flat && relay == Some(from) && (is_new || held.is_flat) => {
-                held.note_flat(index)
-            }
-            Some(seat) if tier == Tier::Flat && relay == Some(me) && is_new => {
-                held.note_flat(index);
+            Some(seat) if tier == Tier::Flat && relay == Some(from) => held.note_flat(index, seat),
+            Some(seat) if tier == Tier::Flat && relay == Some(me) && is_true && from == self.author => {
+                held.note_flat(index, seat);
+                held.settle_flat();
                 let others = seat.plan.members().filter(|&to| to != me && to != self.author).collect();
                 outbox.send_frame(others, Lane::Pieces, &Bytes::copy_from_slice(frame));
             }
-            Some(_) if tier == Tier::Flat => {}
+            // Liars can work out the tiers that an author has not dealt, and would have everybody carry a parcel twice.
+            Some(_) if tier == Tier::Flat || held.is_flat => {}
             Some(seat) => {
                 if is_new && !is_repair {
                     deal_on(held, (from, index, frame), seat, outbox);
@@ -294,6 +293,9 @@ impl Hand {
                     held.relay(now, index, frame, seat, outbox);
                 }
             }
+        }
+        if is_new {
+            self.wants.note_piece(now, serial, tier == Tier::Flat && !is_repair && held.seems_flat());
         }
         if is_waste {
             self.neighbours.note_waste(&held.shape);
@@ -419,7 +421,7 @@ impl Hand {
     /// Counts for or against its relays each piece that has had time to come, if the parcels `count` at all.
     pub fn judge(&mut self, now: Time, counts: bool, misses: &mut Misses) {
         let is_due = |held: &&Held| {
-            let spread = if held.is_flat { self.wants.flat_spread } else { self.neighbours.patience };
+            let spread = if held.seems_flat() { self.wants.flat_spread } else { self.neighbours.patience };
             now - held.since >= BLAME_PATIENCE + spread + line_time(&held.shape)
         };
         for held in
@@ -434,8 +436,8 @@ impl Hand {
                 [0, seat.circle].map(|hop| seat.plan.piece_relay(hop, &held.label, index, &held.shape))
             };
             let routes = Vec::from_iter(held.came(seat.plan).map(|(index, came)| (route(index), came)));
-            let lost =
-                routes.iter().filter(|(_, came)| held.is_flat && !came).count() as f32 / routes.len() as f32;
+            let lost = routes.iter().filter(|(_, came)| held.seems_flat() && !came).count() as f32
+                / routes.len() as f32;
             self.flat_loss += (lost - self.flat_loss) * FLAT_LOSS_GAIN;
             for record in [&mut *misses, &mut self.misses].into_iter().filter(|_| counts) {
                 record.note(held.since, &routes);

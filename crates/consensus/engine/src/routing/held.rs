@@ -58,6 +58,8 @@ pub struct Held {
     pub count: usize,
     /// Its flat tier has been dealt.
     pub is_flat: bool,
+    /// The flat pieces that have come as planned.
+    flat_count: usize,
     /// Those who have asked for it.
     pub askers: ValidatorSet,
     /// Once it is rebuilt, and until the proposal has room for them.
@@ -118,6 +120,7 @@ impl Held {
             marks: vec![Mark::default(); shape.pieces],
             count: 0,
             is_flat: false,
+            flat_count: 0,
             askers: ValidatorSet::default(),
             batches: None,
             shared: 0,
@@ -151,7 +154,7 @@ impl Held {
     /// The tier that should have come whole, as each piece's index and whether it has come as planned.
     pub fn came(&self, plan: &Plan) -> impl Iterator<Item = (usize, bool)> {
         let dealt =
-            if self.is_flat { plan.flat_pieces(&self.shape) } else { self.shape.pieces_of(Tier::First) };
+            if self.seems_flat() { plan.flat_pieces(&self.shape) } else { self.shape.pieces_of(Tier::First) };
         dealt.map(|index| (index, self.marks[index].came))
     }
 
@@ -160,9 +163,31 @@ impl Held {
         self.is_flat && self.shared > self.shape.needed / 2
     }
 
-    /// Notes that a flat piece has come as planned. No reserve is needed then.
-    pub fn note_flat(&mut self, index: usize) {
-        (self.marks[index].came, self.is_flat, self.review) = (true, true, None);
+    pub fn awaits_flat(&self, index: usize) -> bool {
+        self.shape.pieces_of(Tier::Flat).contains(&index) && !self.marks[index].came
+    }
+
+    /// Notes that a flat piece has come as planned. Whoever has rebuilt the parcel can work such pieces out, so it takes
+    /// more of them than liars are relays for to show that the author has dealt them.
+    pub fn note_flat(&mut self, index: usize, seat: Seat) {
+        let dealt = seat.plan.flat_pieces(&self.shape);
+        if dealt.contains(&index) && self.awaits_flat(index) {
+            self.flat_count += 1;
+        }
+        self.marks[index].came = true;
+        if self.flat_count > dealt.len() / 2 {
+            self.settle_flat();
+        }
+    }
+
+    /// The author has dealt the flat tier, so no reserve is needed.
+    pub fn settle_flat(&mut self) {
+        (self.is_flat, self.review) = (true, None);
+    }
+
+    /// It is flat, or so far nothing has come any other way.
+    pub fn seems_flat(&self) -> bool {
+        self.is_flat || self.flat_count > 0 && self.shared == 0
     }
 
     /// Takes a new piece that has been checked. Once the parcel is whole, it keeps only what it may have to pass on.

@@ -458,7 +458,7 @@ impl Router {
         let bytes = hand.bytes();
         let taken = hand.take_piece(now, from, piece, epochs, outbox);
         if let Some(held) = hand.parcel(piece.label.serial).filter(|_| taken == Ok(true)) {
-            self.repair.note_parcel(held.shape.parcel_bytes, held.is_flat);
+            self.repair.note_parcel(held.shape.parcel_bytes, held.seems_flat());
             if held.helper == Some(from) {
                 self.repair.note_success(from);
             }

@@ -533,6 +533,100 @@ fn no_third_of_the_relays_holds_too_many_flat_pieces() {
     }
 }
 
+/// The flat pieces of the origin's newest parcel, each with its relay. Whoever has rebuilt the parcel can work them out.
+fn flat_tier(network: &Network) -> Vec<(ValidatorId, Bytes)> {
+    let router = &network.routers[ORIGIN.index()];
+    let (plan, held) = (router.own_plan().unwrap(), router.hands[&ORIGIN].parcel(router.dealt).unwrap());
+    let piece = |index| {
+        let frame = Bytes::copy_from_slice(held.frames.get(index).unwrap());
+        (plan.piece_relay(0, &held.label, index, &held.shape), frame)
+    };
+    plan.flat_pieces(&held.shape).map(piece).collect()
+}
+
+#[test]
+fn flat_pieces_that_liars_deal_are_not_passed_on_and_change_nobodys_mind() {
+    let (mut network, liars) = (Network::new(), ValidatorSet::from_iter((10..26).map(ValidatorId)));
+    let honest = Vec::from_iter(Committee::new(VALIDATORS).validators().filter(|&its| !liars.contains(its)));
+    network.routers.iter_mut().for_each(|router| _ = router.busy.insert(ORIGIN));
+    for _ in 0..12 {
+        network.deal_batch(ORIGIN, 60_000);
+        network.sent_bytes.fill(0);
+        for (relay, frame) in flat_tier(&network) {
+            let (from, to) =
+                if liars.contains(relay) { (relay, honest.clone()) } else { (ValidatorId(10), vec![relay]) };
+            let mut outbox = Outbox::default();
+            outbox.send_frame(to.into_iter().collect(), Lane::Pieces, &frame);
+            network.carry(from, outbox);
+        }
+        network.mend();
+        assert!(honest.iter().all(|its| network.sent_bytes[its.index()] == 0), "{:?}", network.sent_bytes);
+    }
+    for router in honest.iter().map(|its| &network.routers[its.index()]) {
+        assert!(router.misses.blamed().is_empty() && !router.hands[&ORIGIN].wants_flat());
+    }
+}
+
+#[test]
+fn a_liar_cannot_send_a_flat_parcel_through_the_circles_too() {
+    let (mut network, liar) = (Network::new(), ValidatorId(10));
+    network.routers[ORIGIN.index()].flat.strike(network.now, ms(1000));
+    assert_eq!(network.deal_batch(ORIGIN, 60_000).len(), VALIDATORS - 1);
+    let (router, mut outbox) = (&network.routers[ORIGIN.index()], Outbox::default());
+    let (plan, held) = (router.own_plan().unwrap(), router.hands[&ORIGIN].parcel(1).unwrap());
+    for index in 0..held.shape.circling {
+        let dealer = [plan.piece_relay(0, &held.label, index, &held.shape)].into_iter().collect();
+        outbox.send_frame(dealer, Lane::Pieces, &Bytes::copy_from_slice(held.frames.get(index).unwrap()));
+    }
+    network.sent_bytes.fill(0);
+    network.carry(liar, outbox);
+    assert_eq!(network.sent_bytes.iter().sum::<usize>(), network.sent_bytes[liar.index()]);
+}
+
+#[test]
+fn a_relay_passes_on_its_authors_flat_piece_once_although_a_liar_was_quicker_and_never_a_false_one() {
+    let mut network = Network::new();
+    network.deal_batch(ORIGIN, 60_000);
+    let (relay, frame) = flat_tier(&network).into_iter().find(|(relay, _)| *relay != LEADER).unwrap();
+    let false_one = [&frame[..frame.len() - 1], &[!frame[frame.len() - 1]]].concat();
+    let passed =
+        [(LEADER, &frame[..]), (ORIGIN, &false_one), (ORIGIN, &frame), (ORIGIN, &frame)].map(|sent| {
+            let mut outbox = Outbox::default();
+            take(&mut network.routers[relay.index()], network.now, sent, &network.epochs, &mut outbox).ok();
+            sends(relay, outbox).len()
+        });
+    assert_eq!(passed, [0, 0, VALIDATORS - 2, 0]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it would wait")]
+fn relays_that_pass_on_their_reserves_for_nothing_do_not_put_off_a_later_asking() {
+    let (mut network, me) = (Network::new(), ValidatorId(0));
+    let liars = [5, 10, 15, 20, 25].map(ValidatorId);
+    for serial in 1..=60 {
+        network.deal_batch(ORIGIN, 60_000);
+        let (router, mut lies) = (&network.routers[ORIGIN.index()], Vec::new());
+        let (plan, held) = (router.own_plan().unwrap(), router.hands[&ORIGIN].parcel(serial).unwrap());
+        for index in held.shape.first..held.shape.circling {
+            let relay = plan.piece_relay(plan.circle_of(me).unwrap(), &held.label, index, &held.shape);
+            lies.extend(liars.contains(&relay).then(|| (relay, held.frames.get(index).unwrap().to_vec())));
+        }
+        for (liar, frame) in lies {
+            take(
+                &mut network.routers[0],
+                network.now,
+                (liar, &frame),
+                &network.epochs,
+                &mut Outbox::default(),
+            )
+            .unwrap();
+        }
+    }
+    let wait = network.routers[0].hands[&ORIGIN].reserve_time() * 2;
+    assert!(wait < PIECE_PATIENCE, "it would wait {wait:?} for reserves");
+}
+
 #[test]
 fn a_site_with_too_few_relays_has_the_nearest_one_deal() {
     let mut network = Network::new();

@@ -8,6 +8,9 @@ use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, Rat
 
 use super::Shape;
 
+/// Beyond so many pairs of a point and a lost one, the library's way is quicker.
+const PAIRS_MAX: usize = 1 << 18;
+
 /// The library evaluates the polynomial of the lost pieces at all 65,536 points of its field, which takes longer than
 /// all the rest of decoding a usual parcel. This evaluates it only at the pieces' own points.
 struct Sparing(DefaultEngine);
@@ -29,6 +32,9 @@ impl Engine for Sparing {
     fn eval_poly(erasures: &mut [GfElement; GF_ORDER], points: usize) {
         let (log, lost) =
             (&tables::get_exp_log().log, Vec::from_iter((0..points).filter(|&its| erasures[its] != 0)));
+        if points * lost.len() > PAIRS_MAX {
+            return DefaultEngine::eval_poly(erasures, points);
+        }
         for (point, value) in erasures[..points].iter_mut().enumerate() {
             let factors =
                 lost.iter().filter(|&&other| other != point).map(|other| u32::from(log[point ^ other]));

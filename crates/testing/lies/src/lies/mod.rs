@@ -55,7 +55,7 @@ pub use nearby::Nearby;
 pub use pad::Pad;
 pub use panel::{Gerrymander, WithholdPrepares};
 pub use parrot::Parrot;
-pub use pieces::{Beg, Echo, FalsePlan, Misdeal, ShortDeal};
+pub use pieces::{Beg, Echo, FalsePlan, Flatten, Misdeal, ShortDeal};
 pub use relay::{DeadRelay, FickleRelay, ForgingRelay, LateRelay, SelectiveRelay, TricklingRelay};
 pub use shy::Shy;
 pub use silent::Silent;

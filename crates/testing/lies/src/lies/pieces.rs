@@ -1,17 +1,18 @@
 //! Lies about the pieces in which a leader or an origin deals out its parcels. Relays that alter them are in `relay.rs`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::Deal;
-use switchyard_engine::wire::{Abridger, Circle, Label, Lane, Message, Parcel, Piece, Plan};
+use switchyard_engine::wire::{Abridger, Circle, Label, Lane, Message, Parcel, Piece, Plan, Shape};
 use switchyard_types::*;
 
 use super::{Lie, Metronome};
 use crate::pen::{Letter, Pen};
 
 const PIECES_KEPT: usize = 512;
+const PARCELS_KEPT: u64 = 16;
 const ECHOES_PER_TICK: usize = 4;
 const PLAN_GAP: Duration = Duration::from_millis(100);
 
@@ -67,6 +68,56 @@ impl Lie for Beg {
         if let Some(label) = self.0 {
             pen.send(&pen.honest(), &Message::Lacking { label, held: Vec::new() });
         }
+    }
+}
+
+/// Cuts an honest author's parcel again, which gives flat pieces that fit its signature. It hands each to its relay, and sends
+/// its own to everybody.
+#[derive(Default)]
+pub struct Flatten {
+    plans: BTreeMap<ValidatorId, Plan>,
+    /// By author and serial, the pieces that are the parcel's own bytes.
+    data: BTreeMap<(ValidatorId, u64), BTreeMap<u16, Bytes>>,
+}
+
+impl Flatten {
+    fn take(&mut self, pen: &mut Pen, piece: &Piece) -> Option<()> {
+        let (label, shape) = (piece.label, Shape::of_size(piece.size)?);
+        let plan =
+            self.plans.get(&label.author).filter(|plan| plan.number == label.plan && plan.carries())?;
+        self.data
+            .retain(|&(author, serial), _| author != label.author || serial + PARCELS_KEPT > label.serial);
+        let data = self.data.entry((label.author, label.serial)).or_default();
+        let is_new =
+            usize::from(piece.index) < shape.needed && data.insert(piece.index, piece.data.clone()).is_none();
+        (is_new && data.len() == shape.needed).then_some(())?;
+        let contents = data.values().flatten().copied().take(shape.parcel_bytes).collect();
+        let frames = Piece::cut_to(&pen.network, &pen.key, label, shape, contents);
+        for index in plan.flat_pieces(&shape) {
+            let Ok(Message::Piece(mut flat)) = Message::decode(&frames[index]) else { continue };
+            flat.signature = piece.signature;
+            let relay = plan.piece_relay(0, &label, index, &shape);
+            let to = if relay == pen.cast.me { pen.honest() } else { vec![relay] };
+            pen.send(&to, &Message::Piece(flat));
+        }
+        Some(())
+    }
+}
+
+impl Lie for Flatten {
+    fn watch(&mut self, _: &Pen, from: ValidatorId, message: &Message) {
+        if let Message::Plan(plan) = message {
+            self.plans.insert(from, (**plan).clone());
+        }
+    }
+
+    fn hear(&mut self, pen: &mut Pen, _: ValidatorId, message: Message) -> Option<Message> {
+        if let Message::Piece(piece) = &message
+            && pen.cast.honest.contains(piece.label.author)
+        {
+            self.take(pen, piece);
+        }
+        Some(message)
     }
 }
 

@@ -131,6 +131,24 @@ fn liars_that_relay_late_or_only_to_some_delay_few_payments() {
         .for_each(expect_prompt_among_liars);
 }
 
+#[test]
+fn a_liar_that_deals_others_parcels_flat_adds_no_load_and_no_wait() {
+    let (mut cluster, crowd, home) = busy_member(30_000, 300);
+    let second = |cluster: &mut Cluster| {
+        let pieces = cluster.overheard.pieces_relayed;
+        (wait(cluster, crowd, seconds(1), 50), cluster.overheard.pieces_relayed - pieces)
+    };
+    let usual = second(&mut cluster);
+    let liar = [home + 5, home + 10].into_iter().find(|&its| Some(its) != cluster.leader()).unwrap();
+    cluster.conspire(&[liar], &[Kind::Flatten]);
+    // New links bring it the authors' plans.
+    cluster.kill(liar);
+    cluster.restart(liar);
+    cluster.run_for(seconds(3));
+    let (wait, pieces) = second(&mut cluster);
+    assert!(wait < usual.0 + millis(15) && pieces < usual.1 * 5 / 4, "{usual:?} became {:?}", (wait, pieces));
+}
+
 /// How much longer the p99 is in the three seconds in which a starved leader is found out and makes way.
 fn cost_of_a_starved_leader() -> Duration {
     let (mut cluster, crowd) = paying(&Vec::from_iter(0..VALIDATORS), 1);
