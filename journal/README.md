@@ -140,6 +140,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Rewriting the manual](decisions/rewriting-the-manual.md)
 - [Rival forks](decisions/rival-forks.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
+- [Room for a backlog](decisions/room-for-a-backlog.md)
 - [Running beside one release](decisions/running-beside-one-release.md)
 - [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
 - [Shortening the manual](decisions/shortening-the-manual.md)
@@ -781,6 +782,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Settling, tried as a user](checks/settling-as-a-user.md)
 - [Six reports on long service](checks/six-reports-on-long-service.md)
 - [Small tests for large loads](checks/small-tests-for-large-loads.md)
+- [Standbys, roles, recalls and institutions](checks/banks-standbys-and-institutions.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
 - [The adapter's new rules](checks/the-adapter-s-new-rules.md)
