@@ -5,6 +5,7 @@ A model that wrote none of it read and tried [the path that liars cannot narrow]
 ## Found and fixed
 
 The first two faults have one cause. An author signs the root of all three tiers, so whoever has rebuilt a parcel can cut it again, and then owns true pieces that the author never dealt.
+Its author found that too, and mended it by dropping a relay's own flat piece from anybody else. The rule below was kept instead, since that piece may be a part of a helper's answer, which has none to spare.
 
 - **One liar could make every origin deal flat.** It handed each flat piece to its relay, which sent it to everybody. Each validator then took the parcel for a flat one, kept its reserve, and judged the relays by the wrong tier. It also charged the author's ration twice.
   Among 19 simulated validators, one such liar raised the relayed pieces from 39,091 a second to 95,352. The median wait did not change on those wide lines. After the fix there are 39,091 again.
