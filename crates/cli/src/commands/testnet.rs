@@ -73,7 +73,7 @@ pub struct Args {
     /// Have each validator prune history older than this [default: keep it whole]
     #[arg(long, value_name = "SECONDS")]
     prune_after_seconds: Option<NonZeroU64>,
-    /// Each validator's cap on buffered messages [default: 256, or more among over 64 validators]
+    /// Each validator's cap on buffered messages [default: 384, or more among over 64 validators]
     #[arg(long, value_name = "MIB")]
     buffer_cap_mib: Option<u32>,
     /// Each validator's threads for checking signatures [default: to suit the machine]

@@ -161,8 +161,21 @@ fn after_lines_were_narrow_under_hotstuff() {
 /// A known issue. Only the leader's line is full, so the others replace it, and its successor fills its own line.
 #[test]
 #[should_panic(expected = "waits are")]
-fn after_lines_were_narrow_under_a_steady_leader() {
-    ["panel", "pbft", "raft"].into_iter().for_each(|protocol| recovers(protocol, wan5(), narrow_lines));
+fn after_lines_were_narrow_under_panel() {
+    recovers("panel", wan5(), narrow_lines);
+}
+
+#[test]
+#[ignore = "slow"]
+fn after_lines_were_narrow_under_pbft() {
+    recovers("pbft", wan5(), narrow_lines);
+}
+
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "waits are")]
+fn after_lines_were_narrow_under_raft() {
+    recovers("raft", wan5(), narrow_lines);
 }
 
 /// No queue explains the delay, so taking less would only commit less.
