@@ -159,23 +159,29 @@ fn after_lines_were_narrow_under_hotstuff() {
 }
 
 /// A known issue. Only the leader's line is full, so the others replace it, and its successor fills its own line.
+fn narrow_lines_without_a_stop(episode: &mut Episode) {
+    narrow_lines(episode);
+    assert!(episode.spans.iter().all(|second| second.committed_per_second() > 0), "commits stop");
+}
+
 #[test]
-#[should_panic(expected = "waits are")]
+#[should_panic(expected = "commits stop")]
 fn after_lines_were_narrow_under_panel() {
-    recovers("panel", wan5(), narrow_lines);
+    recovers("panel", wan5(), narrow_lines_without_a_stop);
 }
 
 #[test]
 #[ignore = "slow"]
+#[should_panic(expected = "commits stop")]
 fn after_lines_were_narrow_under_pbft() {
-    recovers("pbft", wan5(), narrow_lines);
+    recovers("pbft", wan5(), narrow_lines_without_a_stop);
 }
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "waits are")]
+#[should_panic(expected = "commits stop")]
 fn after_lines_were_narrow_under_raft() {
-    recovers("raft", wan5(), narrow_lines);
+    recovers("raft", wan5(), narrow_lines_without_a_stop);
 }
 
 /// No queue explains the delay, so taking less would only commit less.
