@@ -810,6 +810,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The seventeenth check](checks/the-seventeenth-check.md)
 - [The sixteenth check](checks/the-sixteenth-check.md)
 - [The tenth check](checks/the-tenth-check.md)
+- [The tests that credit changed](checks/the-tests-that-credit-changed.md)
 - [The thirteenth check](checks/the-thirteenth-check.md)
 - [The twelfth check](checks/the-twelfth-check.md)
 - [The upgrade to 0.8.0](checks/the-upgrade-to-0-8.md)
