@@ -806,6 +806,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
 - [The last trials of 0.8.0](checks/the-last-trials-of-0-8.md)
 - [The manual beside the promises of 0.7.0](checks/the-manual-beside-the-promises-of-0-7.md)
+- [The path for data](checks/the-path-for-data.md)
 - [The review of the whole](checks/design-review.md)
 - [The seventeenth check](checks/the-seventeenth-check.md)
 - [The sixteenth check](checks/the-sixteenth-check.md)
