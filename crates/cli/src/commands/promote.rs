@@ -78,6 +78,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             "no checkpoint holds the new key yet: run the same command again",
         ));
     }
+    // The order has a name, so a later run gets its first receipt, whatever has happened since.
+    client.roster().await?;
+    if client.epochs().current().key_of(member) != Ok(&key.public_key()) {
+        let message = "the member has had another key since this promotion began. If you still want it, use another --dir";
+        return Err(Failure::refused("refused", message));
+    }
     give("address", MemberOrder::PostContact(contact.into())).await?;
 
     let client = net.connect()?;

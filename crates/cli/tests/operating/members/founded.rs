@@ -181,6 +181,23 @@ fn an_observer_is_promoted_under_a_new_key_and_the_members_clients_stay_admitted
 }
 
 #[test]
+fn a_promotion_that_was_cut_short_is_not_finished_after_a_later_key() {
+    let Net { processes: _running, folder } = &Net::start(10);
+    crate::observers::fixture::Observer::ready(folder, "--dir standby").kill();
+    let promote = format!("validator promote --from standby --dir new --member 3 --address {}", free_address());
+    let failing = folder.spawn(&promote);
+    step_until(&failing, || folder.path("new/promoting").exists());
+    std::os::unix::fs::symlink("nowhere/at/all", folder.path("new/config.toml")).unwrap();
+    signal(&failing, rustix::process::Signal::CONT);
+    Ran::of(failing).fails(2, "config.toml");
+    fs::remove_file(folder.path("new/config.toml")).unwrap();
+
+    folder.run("keygen --out later.key").done();
+    eventually(|| folder.run("validator rekey --member 3 --new-key later.key").exit == 0);
+    folder.run(&promote).fails(1, "another key");
+}
+
+#[test]
 fn an_unusable_address_is_not_posted_and_spoils_no_new_folder() {
     let Net { processes: _running, folder } = &found();
     run(folder, 1, "member post --api-address ::1:7401 --key HOME/operator.key")
