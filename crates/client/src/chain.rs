@@ -68,7 +68,7 @@ pub(crate) struct Chain {
     /// The height picks the lock, so that different blocks are checked side by side.
     checking: [Mutex<()>; CHECKING_LOCKS],
     highest: AtomicU64,
-    /// A witness's word has been checked against the keys of the current era.
+    /// A witness's word, or a proof of freshness, has been checked against the keys of the current era.
     has_taken_word: AtomicBool,
     /// How often an era has ended in which that was so.
     lapses: AtomicU64,
@@ -123,6 +123,11 @@ impl Chain {
         self.epochs.read().has_era(era)
     }
 
+    pub fn has_left_before_checkpoint(&self, member: ValidatorId) -> bool {
+        let root = self.root.current();
+        member.index() < root.keys.len() && !root.committee().has(member)
+    }
+
     /// Fails unless `generation`, which `source` names in `epoch`, is the newest that this client can prove. An honest
     /// validator that has missed a recovery speaks of the chain that was given up, and would make the liars' word enough.
     pub async fn require_generation(
@@ -148,6 +153,7 @@ impl Chain {
         check: impl FnOnce(&EpochChain) -> Result<(), ProofError>,
     ) -> Result<Era, Setback> {
         let epochs = self.epochs.read();
+        self.has_taken_word.store(true, Ordering::SeqCst);
         match epochs.current().era() {
             era if epoch < era.first => Err(Setback::refused(Cause::Behind, "its proof is by earlier keys")),
             era => match check(&epochs) {
@@ -157,7 +163,7 @@ impl Chain {
         }
     }
 
-    /// It changes when words that [`Self::key_of`] has borne out may be those of leavers, or of replaced keys.
+    /// It changes when words that [`Self::key_of`] or [`Self::check_in_era`] has borne out may be those of leavers, or of replaced keys.
     pub fn lapses(&self) -> u64 {
         self.lapses.load(Ordering::SeqCst)
     }

@@ -92,15 +92,15 @@ impl Channels {
     }
 
     pub fn get(&self, source: ValidatorId) -> &Opened {
-        self.opened[source.index()].get_or_init(|| self.open(source).into())
+        self.opened[source.index()].get_or_init(|| self.open(source, self.observers.get(&source).cloned()).into())
     }
 
     /// The dialler finds the address and adds TLS itself, because the library's settings are fixed when a channel is made.
-    fn open(&self, source: ValidatorId) -> Opened {
-        let (observer, line) = (self.observers.get(&source).cloned(), Arc::<Line>::default());
+    pub fn open(&self, source: ValidatorId, fixed: Option<String>) -> Opened {
+        let line = Arc::<Line>::default();
         let dialler = Arc::new(Dialler {
             source,
-            observer,
+            fixed,
             chain: self.chain.clone(),
             tls: self.tls.clone(),
             line: line.clone(),
@@ -128,8 +128,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 struct Dialler {
     source: ValidatorId,
-    /// Its address, if it is one.
-    observer: Option<String>,
+    /// The only address, if the chain's records are not to count.
+    fixed: Option<String>,
     chain: Arc<Chain>,
     tls: Option<Arc<Tls>>,
     line: Arc<Line>,
@@ -137,7 +137,7 @@ struct Dialler {
 
 impl Dialler {
     fn addresses(&self) -> Vec<String> {
-        self.observer
+        self.fixed
             .clone()
             .map_or_else(|| self.chain.directory.addresses(self.source), |address| vec![address])
     }
@@ -162,7 +162,8 @@ impl Dialler {
         dialler.set_connect_timeout(Some(CONNECT_WAIT_MAX));
         let socket = Watched::new(dialler.oneshot(uri).await?.into_inner(), self.line.clone());
         let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
-        let posted = self.chain.directory.contact(self.source).api_certificates.unwrap_or_default();
+        let posted = self.chain.directory.contact(self.source).api_certificates;
+        let posted = posted.filter(|_| self.fixed.is_none()).unwrap_or_default();
         Ok(Box::new(tls.connector(&posted)?.connect(name, socket).await?))
     }
 }

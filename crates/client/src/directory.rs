@@ -129,6 +129,12 @@ impl Directory {
         posted.max(self.listed.len())
     }
 
+    /// The addresses in the folder's own file, which no chain can change.
+    pub fn listed(&self) -> impl Iterator<Item = (ValidatorId, &str)> {
+        let all = (0..).map(ValidatorId).zip(self.listed.iter().map(String::as_str));
+        all.filter(|(_, address)| !address.is_empty())
+    }
+
     /// The addresses to try in turn. The listed one stays among them, since nobody can post a move in a stall.
     pub fn addresses(&self, validator: ValidatorId) -> Vec<String> {
         let posted = self.contact(validator).api.filter(|_| self.local != Some(validator));

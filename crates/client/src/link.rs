@@ -14,8 +14,13 @@ use crate::word::Introduction;
 /// More would leave the connection no room for reads.
 const DISPUTES_MAX: usize = 256;
 
+/// Tells the link to a [displaced](Link::is_displaced) address from that validator's usual one.
+pub(crate) type LinkId = (ValidatorId, bool);
+
 pub(crate) struct Link {
     pub validator: ValidatorId,
+    /// It leads to an address in the folder that the followed chain has retired or replaced. Only a [look](crate::look) uses it.
+    pub is_displaced: bool,
     pub api: Api,
     pub line: Arc<Line>,
     pub chain: Arc<Chain>,
@@ -33,6 +38,10 @@ impl Link {
         route: Route,
     ) -> Self {
         let (introduction, disputes) = (Introduction::default(), Semaphore::new(DISPUTES_MAX));
-        Self { validator, api, line, chain, route, introduction, disputes }
+        Self { validator, is_displaced: false, api, line, chain, route, introduction, disputes }
+    }
+
+    pub fn id(&self) -> LinkId {
+        (self.validator, self.is_displaced)
     }
 }

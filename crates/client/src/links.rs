@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use switchyard_types::ValidatorId;
 use switchyard_types::limits::VALIDATORS_MAX;
 
@@ -17,6 +19,7 @@ pub(crate) struct Links {
     /// The observers, if all reads go through them.
     through: Option<Arc<[Api]>>,
     made: Box<[OnceLock<Arc<Link>>]>,
+    displaced: Mutex<HashMap<ValidatorId, Arc<Link>>>,
 }
 
 impl Links {
@@ -27,6 +30,7 @@ impl Links {
             through: Some(observers)
                 .filter(|observers| !network.reads_from_validators && !observers.is_empty()),
             made: (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect(),
+            displaced: Mutex::default(),
             channels,
         }
     }
@@ -38,6 +42,7 @@ impl Links {
             carriers: self.carriers.clone(),
             through: None,
             made: self.made.iter().map(|_| OnceLock::new()).collect(),
+            displaced: Mutex::default(),
         })
     }
 
@@ -55,6 +60,28 @@ impl Links {
     /// Those of the present members.
     pub fn to_members(&self) -> impl Iterator<Item = &Arc<Link>> {
         self.channels.committee().validators().map(|member| self.get(member))
+    }
+
+    /// Those to the listed addresses that the members' links may not reach. The chain has retired such a member since the
+    /// checkpoint, or has given it another address or certificate.
+    pub fn to_displaced(&self) -> Vec<Arc<Link>> {
+        let (chain, seated) = (&self.channels.chain, self.channels.committee());
+        let is_displaced = |member: ValidatorId, listed: &str| match seated.has(member) {
+            true => {
+                chain.directory.addresses(member)[0] != listed
+                    || chain.directory.contact(member).api_certificates.is_some()
+                        && !self.get(member).line.is_open()
+            }
+            false => !chain.has_left_before_checkpoint(member),
+        };
+        let link = |(member, listed): (ValidatorId, &str)| {
+            let open = || {
+                let opened = self.channels.open(member, Some(listed.into()));
+                Link { is_displaced: true, ..Link::new(member, opened, chain.clone(), Route::Observer) }.into()
+            };
+            self.displaced.lock().entry(member).or_insert_with(open).clone()
+        };
+        chain.directory.listed().filter(|(member, listed)| is_displaced(*member, listed)).map(link).collect()
     }
 
     pub fn made(&self) -> impl Iterator<Item = &Arc<Link>> {

@@ -13,12 +13,15 @@
 //!    ever, since a proxy may accept what it never passes on.
 //! 5. No look waits again for an address whose silence goes on. The client keeps a question open there, to notice its end.
 //! 6. No answer is given while an address shows a [rival](crate::rivals) of the chain that the client has followed.
+//! 7. A forged chain can retire or move the members that would expose it. So a look also asks the addresses in the folder
+//!    that the chain has displaced.
 //!
 //! So a look is a lease, and whoever makes a recovery [waits it out](RECOVERY_NOTICE) before calling the recovery done.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use futures_util::future::{Shared, join};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -26,12 +29,12 @@ use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use switchyard_api::question::Call;
 use switchyard_api::{HandoffsRequest, Question, WitnessRequest};
-use switchyard_types::{EpochNumber, ValidatorSet};
+use switchyard_types::EpochNumber;
 use tokio::sync::oneshot;
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::link::Link;
+use crate::link::{Link, LinkId};
 use crate::observers::put;
 use crate::rivals::Rivals;
 use crate::setback::{Setback, decode};
@@ -62,12 +65,12 @@ pub(crate) struct Looks {
     rivals: Rivals,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Unheard {
     /// Those that a look has waited for in vain. Only rule 4 has the next wait for them.
-    silent: ValidatorSet,
+    silent: HashSet<LinkId>,
     /// Those for which even rule 4 has waited in vain.
-    mute: ValidatorSet,
+    mute: HashSet<LinkId>,
 }
 
 impl Looks {
@@ -130,7 +133,7 @@ impl Client {
             let epoch = self.epochs();
             let survey = Survey {
                 looks: self.shared.looks.clone(),
-                waiting: links.collect(),
+                waiting: links.chain(self.shared.links.to_displaced()).collect(),
                 was_idle: !self.shared.looks.is_younger_than(COVER),
                 needed: epoch.attesters_needed(epoch.current()),
                 faulty_max: epoch.current().committee().size() - epoch.current().quorum(),
@@ -159,7 +162,7 @@ struct Survey {
     faulty_max: usize,
     patient_until: Instant,
     /// Those that have named another generation or era.
-    proving: Arc<Mutex<ValidatorSet>>,
+    proving: Arc<Mutex<HashSet<LinkId>>>,
     ends_at: Instant,
 }
 
@@ -172,14 +175,14 @@ impl Survey {
         let hear = async |link: Arc<Link>| {
             let has_replied = ask_while_silent(&link, asking).await;
             let Unheard { silent, mute } = &mut *unheard.lock();
-            [silent, mute].into_iter().for_each(|set| set.remove(link.validator));
-            // An observer can show a recovery, but it seals none, so its lack of one counts for nothing.
-            (link.validator, has_replied && link.require_validator().is_ok())
+            [silent, mute].into_iter().for_each(|set| _ = set.remove(&link.id()));
+            // An observer or a displaced address can show a recovery, but it seals none, so its lack of one counts for nothing.
+            (link.id(), has_replied && link.require_validator().is_ok())
         };
         let mut replies: FuturesUnordered<_> = self.waiting.iter().map(|link| hear(link.clone())).collect();
         while let Some(until) = self.wait_until(last).filter(|until| Instant::now() < *until) {
             if let Ok(Some((source, counts))) = timeout_at(until, replies.next()).await {
-                self.waiting.retain(|link| link.validator != source);
+                self.waiting.retain(|link| link.id() != source);
                 self.needed = self.needed.saturating_sub(counts.into());
             }
         }
@@ -192,9 +195,9 @@ impl Survey {
         let (is_whole, has_waited_long) = (self.needed == 0, Instant::now() >= self.ends_at);
         for link in &self.waiting {
             let mut unheard = self.looks.unheard.lock();
-            unheard.silent.insert(link.validator);
+            unheard.silent.insert(link.id());
             if has_waited_long {
-                unheard.mute.insert(link.validator);
+                unheard.mute.insert(link.id());
             }
         }
         // A look that has found too few may have met an outage, which the answer has outlasted. So it only prolongs a cover.
@@ -205,19 +208,19 @@ impl Survey {
 
     /// Rules 3 to 5. The `last` look ended then.
     fn wait_until(&self, last: Option<Instant>) -> Option<Instant> {
-        let Unheard { silent, mute } = *self.looks.unheard.lock();
+        let Unheard { silent, mute } = &*self.looks.unheard.lock();
         let may_be_paused = |link: &&Arc<Link>| {
             link.require_validator().is_ok()
                 && (link.line.accepted_at() > last || self.was_idle && link.line.is_open())
-                && !mute.contains(link.validator)
+                && !mute.contains(&link.id())
         };
         if self.needed > 0 && self.waiting.iter().filter(may_be_paused).count() > self.faulty_max {
             return Some(self.ends_at);
         }
-        let proving = *self.proving.lock();
-        let awaited = self.waiting.iter().filter(|link| !silent.contains(link.validator));
+        let proving = self.proving.lock();
+        let awaited = self.waiting.iter().filter(|link| !silent.contains(&link.id()));
         let more =
-            |link: &Arc<Link>| if proving.contains(link.validator) { PROOF_MAX } else { Duration::ZERO };
+            |link: &Arc<Link>| if proving.contains(&link.id()) { PROOF_MAX } else { Duration::ZERO };
         awaited.map(|link| self.patient_until + more(link)).max()
     }
 }
@@ -225,7 +228,7 @@ impl Survey {
 #[derive(Clone, Copy)]
 struct Asking<'a> {
     is_first: bool,
-    proving: &'a Mutex<ValidatorSet>,
+    proving: &'a Mutex<HashSet<LinkId>>,
     rivals: &'a Rivals,
     all: &'a [Arc<Link>],
 }
@@ -244,12 +247,13 @@ async fn ask_while_silent(link: &Link, asking: Asking<'_>) -> bool {
 /// Only this address may answer, since a validator that carried the question would take it to its own peers. The first look
 /// fetches all the handoffs, and a later one only if the validator names an epoch or a generation that is news.
 async fn ask(link: &Link, Asking { is_first, proving, rivals, all }: Asking<'_>) -> Result<(), Setback> {
-    let is_proving = || _ = proving.lock().insert(link.validator);
-    if is_first || link.require_validator().is_err() && rivals.is_shown_by(link.validator) {
+    let is_proving = || _ = proving.lock().insert(link.id());
+    let is_observer = link.require_validator().is_err() && !link.is_displaced;
+    if is_first || is_observer && rivals.is_shown_by(link.id()) {
         let (_, era) = link.chain.take_handoffs(&link.api).await?;
         return rivals.examine(link, era, all, is_proving).await.or_else(unless_silent).map(drop);
     }
-    if link.require_validator().is_err() {
+    if is_observer {
         return link.chain.keep_up(&link.api).await;
     }
     let call = Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX, ..Default::default() });

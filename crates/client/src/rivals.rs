@@ -17,7 +17,7 @@ use switchyard_types::*;
 use crate::Error;
 use crate::chain::{Chain, decision_in, handoffs_after};
 use crate::error::owner;
-use crate::link::Link;
+use crate::link::{Link, LinkId};
 use crate::setback::{Setback, decode};
 
 /// How long the other addresses have to show the decision that has given a rival up.
@@ -27,11 +27,11 @@ type Place = (Generation, EpochNumber);
 
 #[derive(Default)]
 pub(crate) struct Rivals {
-    shown: Mutex<HashMap<ValidatorId, EpochChain>>,
+    shown: Mutex<HashMap<LinkId, EpochChain>>,
     /// Spares every answer the lock.
     are_any: AtomicBool,
     /// Where each address and this client were when that last showed no rival.
-    cleared: Mutex<HashMap<ValidatorId, [Place; 2]>>,
+    cleared: Mutex<HashMap<LinkId, [Place; 2]>>,
 }
 
 impl Rivals {
@@ -43,7 +43,7 @@ impl Rivals {
         let (own, mut shown) = (chain.epochs(), self.shown.lock());
         shown.retain(|_, rival| rival.disputes(&own, None));
         self.are_any.store(!shown.is_empty(), Ordering::Release);
-        let Some(source) = shown.keys().min().copied().map(owner) else { return Ok(()) };
+        let Some(source) = shown.keys().min().map(|(validator, _)| owner(*validator)) else { return Ok(()) };
         let detail = format!(
             "the address of {source} shows a chain that has retired the keys by which this client has followed \
              another, so one of the two may be forged. Put the members' newest checkpoint in this client's folder, and \
@@ -52,7 +52,7 @@ impl Rivals {
         Err(Error::Unavailable { detail })
     }
 
-    pub fn is_shown_by(&self, source: ValidatorId) -> bool {
+    pub fn is_shown_by(&self, source: LinkId) -> bool {
         self.shown.lock().contains_key(&source)
     }
 
@@ -65,7 +65,7 @@ impl Rivals {
         is_proving: impl FnOnce(),
     ) -> Result<(), Setback> {
         let places = [(generation, epoch), (link.chain.generation(), link.chain.epoch())];
-        if self.cleared.lock().get(&link.validator) == Some(&places) {
+        if self.cleared.lock().get(&link.id()) == Some(&places) {
             return Ok(());
         }
         let mut era = None;
@@ -76,7 +76,7 @@ impl Rivals {
             }
         }
         if !self.examine(link, era, all, is_proving).await? {
-            self.cleared.lock().insert(link.validator, places);
+            self.cleared.lock().insert(link.id(), places);
         }
         Ok(())
     }
@@ -90,7 +90,7 @@ impl Rivals {
         is_proving: impl FnOnce(),
     ) -> Result<bool, Setback> {
         // An address that has lost its disk takes nothing back.
-        let Some(era) = era else { return Ok(self.is_shown_by(link.validator)) };
+        let Some(era) = era else { return Ok(self.is_shown_by(link.id())) };
         let mut rival = None;
         if !link.chain.has_era(era) {
             is_proving();
@@ -101,8 +101,8 @@ impl Rivals {
         }
         let (is_rival, mut shown) = (rival.is_some(), self.shown.lock());
         match rival {
-            Some(rival) => shown.insert(link.validator, rival),
-            None => shown.remove(&link.validator),
+            Some(rival) => shown.insert(link.id(), rival),
+            None => shown.remove(&link.id()),
         };
         self.are_any.store(!shown.is_empty(), Ordering::Release);
         Ok(is_rival)

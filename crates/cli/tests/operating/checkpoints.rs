@@ -242,3 +242,53 @@ fn a_client_that_has_followed_thieves_stops_once_an_honest_validator_shows_its_c
         });
     }
 }
+
+/// As above, but the thieves' chain has `displaced` validator 3, and the client's folder remembers that.
+fn thieves_cannot_hide_an_honest_validator(displace: impl FnOnce(&Folder)) {
+    let spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+    let [mut honest, mut thieves] = [(); 2].map(|()| Net::write(&spec));
+    honest.start_all();
+    (0..3).for_each(|member| replace_key(&mut honest, ValidatorId(member)));
+    honest.processes.kill_all();
+    thieves.start_all();
+    displace(&thieves.folder);
+    thieves.processes.kill(ValidatorId(3));
+    thieves.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    thieves.folder.with_client(async |client, _| {
+        let client = client.with_timeout(PATIENCE);
+        client.account(AccountId(1), None).await.unwrap();
+        honest.processes.start(ValidatorId(3)).unwrap();
+        let began = Instant::now();
+        while honest.folder.run("status --validator 3").json["validators"][3]["answered"] != true {
+            assert!(began.elapsed() < PATIENCE, "the honest validator has not started");
+        }
+        tokio::time::sleep(switchyard_client::RECOVERY_NOTICE).await;
+        let command = thieves.folder.run("balance 1 --timeout 5");
+        // The thieves' answer comes first, and is checked while their keys still count.
+        honest.processes.pause(ValidatorId(3));
+        let resume = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            honest.processes.resume(ValidatorId(3));
+        };
+        let client = client.with_timeout(Duration::from_secs(5));
+        let (read, ()) = tokio::join!(client.account(AccountId(1), None), resume);
+        assert!(read.is_err() && command.exit != 0, "the thieves are believed: {read:?}, {command:?}");
+    });
+}
+
+#[test]
+fn thieves_keep_no_client_by_retiring_the_honest_validator() {
+    thieves_cannot_hide_an_honest_validator(|folder| {
+        folder.run("member now --retire 3").done();
+        // No client takes its checkpoint from the thieves.
+        fs::remove_file(folder.path(Network::CHECKPOINT_FILE)).unwrap();
+    });
+}
+
+#[test]
+fn thieves_keep_no_client_by_posting_their_own_address_for_the_honest_validator() {
+    thieves_cannot_hide_an_honest_validator(|folder| {
+        let own = Network::load(&folder.path("")).unwrap().validators.remove(0).peer;
+        folder.run(&format!("member post --member 3 --address {own}")).done();
+    });
+}
