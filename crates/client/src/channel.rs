@@ -92,7 +92,8 @@ impl Channels {
     }
 
     pub fn get(&self, source: ValidatorId) -> &Opened {
-        self.opened[source.index()].get_or_init(|| self.open(source, self.observers.get(&source).cloned()).into())
+        self.opened[source.index()]
+            .get_or_init(|| self.open(source, self.observers.get(&source).cloned()).into())
     }
 
     /// The dialler finds the address and adds TLS itself, because the library's settings are fixed when a channel is made.

@@ -77,7 +77,8 @@ impl Links {
         let link = |(member, listed): (ValidatorId, &str)| {
             let open = || {
                 let opened = self.channels.open(member, Some(listed.into()));
-                Link { is_displaced: true, ..Link::new(member, opened, chain.clone(), Route::Observer) }.into()
+                Link { is_displaced: true, ..Link::new(member, opened, chain.clone(), Route::Observer) }
+                    .into()
             };
             self.displaced.lock().entry(member).or_insert_with(open).clone()
         };

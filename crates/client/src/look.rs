@@ -219,8 +219,7 @@ impl Survey {
         }
         let proving = self.proving.lock();
         let awaited = self.waiting.iter().filter(|link| !silent.contains(&link.id()));
-        let more =
-            |link: &Arc<Link>| if proving.contains(&link.id()) { PROOF_MAX } else { Duration::ZERO };
+        let more = |link: &Arc<Link>| if proving.contains(&link.id()) { PROOF_MAX } else { Duration::ZERO };
         awaited.map(|link| self.patient_until + more(link)).max()
     }
 }

@@ -184,7 +184,8 @@ fn an_observer_is_promoted_under_a_new_key_and_the_members_clients_stay_admitted
 fn a_promotion_that_was_cut_short_is_not_finished_after_a_later_key() {
     let Net { processes: _running, folder } = &Net::start(10);
     crate::observers::fixture::Observer::ready(folder, "--dir standby").kill();
-    let promote = format!("validator promote --from standby --dir new --member 3 --address {}", free_address());
+    let promote =
+        format!("validator promote --from standby --dir new --member 3 --address {}", free_address());
     let failing = folder.spawn(&promote);
     step_until(&failing, || folder.path("new/promoting").exists());
     std::os::unix::fs::symlink("nowhere/at/all", folder.path("new/config.toml")).unwrap();
