@@ -775,6 +775,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Checking the first fixes after 0.7.0](checks/the-first-fixes-after-0-7.md)
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
+- [Deltas, the dispatcher and rival chains](checks/deltas-the-dispatcher-and-rival-chains.md)
 - [Drilling version 3](checks/drilling-version-3.md)
 - [Losses in version 5](checks/losses-in-version-5.md)
 - [Random certificates beside OpenSSL](checks/certificates-beside-openssl.md)
