@@ -53,3 +53,8 @@ These come from reading, and none was tried.
 - The receipt of a first submission takes no proof of freshness. So thieves' receipt stands if it comes before the honest handoffs and they have shown no rival chain. A checkpoint prevents that, as it does all receipts by old keys.
 - No proof covers the id of an era that a recovery of 0.6.0 or earlier began. Thieves of keys from that time could give their own era the honest one's id, and a client without a checkpoint would then not compare the two chains.
 - A rival stands until its address shows otherwise. If only the members' decision clears it, and nobody showed that within half a second before the address fell silent for good, the client must be started again.
+
+## The receipt that came before the handoffs
+
+That gap was later reproduced as `a_receipt_by_replaced_keys_counts_for_nothing_once_the_look_shows_the_new_ones`, and closed. A receipt is now compared with the handoffs once more after the look.
+The first cure compared only heights, and failed the test, since the thieves' chain was shorter than the true epoch. Thieves can date a block as they like too, so the rule also compares the submission's own id with the time at which the epoch ended.

@@ -119,6 +119,14 @@ impl Chain {
         self.epochs.read().current().era()
     }
 
+    /// Whether a handoff shows that the keys which certified `header` had been replaced before it could hold the submission
+    /// with this `id`. That handoff may have been proved after the header.
+    pub fn rules_out(&self, header: &Header, id: SubmissionId) -> bool {
+        let epochs = self.epochs.read();
+        let end = epochs.handoffs().after(header.epoch).first();
+        end.is_some_and(|end| ends_before(end, header) || id.time() > end.header.time + limits::ID_EARLY_MAX)
+    }
+
     pub fn has_era(&self, era: Era) -> bool {
         self.epochs.read().has_era(era)
     }
@@ -371,6 +379,7 @@ impl Chain {
             epochs.extend(handoff)?;
             self.seats.set(self.directory.members(&epochs));
             self.forget_given_up(handoff);
+            self.forget_forged(handoff);
             if handoff.begins_era() && self.has_taken_word.swap(false, Ordering::SeqCst) {
                 self.lapses.fetch_add(1, Ordering::SeqCst);
             }
@@ -477,6 +486,15 @@ impl Chain {
         }
     }
 
+    /// Only replaced keys can have certified a block of the handoff's epoch that lies beyond it.
+    fn forget_forged(&self, handoff: &Handoff) {
+        let mut recent = self.recent.write();
+        if recent.by_height.values().any(|sealed| ends_before(handoff, sealed.header())) {
+            *recent = Recent::default();
+            self.highest.fetch_min(handoff.header.height.0, Ordering::AcqRel);
+        }
+    }
+
     fn known(&self, headers: &[Header]) -> Option<Vec<Arc<Sealed>>> {
         let recent = self.recent.read();
         let find = |header: &Header| {
@@ -513,6 +531,10 @@ impl Chain {
         }
         Ok(proved)
     }
+}
+
+fn ends_before(Handoff { header: last, .. }: &Handoff, header: &Header) -> bool {
+    header.epoch <= last.epoch && (header.height >= last.height || header.time > last.time) && header != last
 }
 
 pub async fn handoffs_after(known: EpochNumber, source: &Api) -> Result<HandoffsReply, Setback> {

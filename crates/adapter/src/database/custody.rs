@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
+use rusqlite::ErrorCode::{DatabaseBusy, OutOfMemory};
 use rusqlite::{Connection, Transaction, ffi};
 
 use super::watch::Watch;
@@ -74,7 +75,14 @@ impl Custody {
                 None => reader.insert(open_reader(&self.path)?),
             };
             reader.execute_batch("PRAGMA shrink_memory")?;
-            self.require(seal::is_intact(reader) == Ok(true) && seal::value(reader) == Ok(value))?;
+            match seal::is_intact(reader).and_then(|is_intact| Ok(is_intact && seal::value(reader)? == value))
+            {
+                // These say nothing of the file, so the next request looks again.
+                Err(error) if matches!(error.sqlite_error_code(), Some(DatabaseBusy | OutOfMemory)) => {
+                    return Err(error);
+                }
+                is_own => self.require(is_own == Ok(true))?,
+            }
             self.cleared.store(heard, Ordering::SeqCst);
         }
         Ok(())

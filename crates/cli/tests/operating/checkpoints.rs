@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use switchyard_client::{Client, Error, Holder, Network, Options};
 use switchyard_harness::testnet::Spec;
-use switchyard_types::{AccountId, FaultModel, Height, Scope, ValidatorId};
+use switchyard_types::{AccountId, Action, FaultModel, Height, Scope, TestKey, Transfer, ValidatorId};
 
 use crate::damage::replace_key;
 use crate::fixture::*;
@@ -290,5 +290,39 @@ fn thieves_keep_no_client_by_posting_their_own_address_for_the_honest_validator(
     thieves_cannot_hide_an_honest_validator(|folder| {
         let own = Network::load(&folder.path("")).unwrap().validators.remove(0).peer;
         folder.run(&format!("member post --member 3 --address {own}")).done();
+    });
+}
+
+/// The thieves end no epoch, so the honest handoffs are no rival. They come just after the thieves' receipt has been checked.
+#[test]
+fn a_receipt_by_replaced_keys_counts_for_nothing_once_the_look_shows_the_new_ones() {
+    let spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+    let [mut honest, mut thieves] = [(); 2].map(|()| Net::write(&spec));
+    honest.start_all();
+    (0..3).for_each(|member| replace_key(&mut honest, ValidatorId(member)));
+    honest.processes.kill_all();
+    thieves.start_all();
+    thieves.processes.kill(ValidatorId(3));
+    let key = Network::load(&thieves.folder.path("")).unwrap().genesis.test.unwrap();
+    let key = key.key(TestKey::Account(AccountId(0)));
+    thieves.folder.with_client(async |client, _| {
+        let client = client.with_timeout(PATIENCE);
+        let pay = async |client: &switchyard_client::Client| {
+            let line = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: String::new() };
+            client.submit(&client.sign(&key, None, Action::Transfers(vec![line])), None).await
+        };
+        client.connect().await;
+        pay(&client).await.unwrap();
+        honest.processes.start(ValidatorId(3)).unwrap();
+        honest.folder.await_status(|status| status["validators"][3]["answered"] == true);
+        tokio::time::sleep(switchyard_client::RECOVERY_NOTICE).await;
+        honest.processes.pause(ValidatorId(3));
+        let resume = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            honest.processes.resume(ValidatorId(3));
+        };
+        let client = client.with_timeout(Duration::from_secs(5));
+        let (paid, ()) = tokio::join!(pay(&client), resume);
+        assert!(paid.is_err(), "the thieves are believed");
     });
 }

@@ -266,6 +266,10 @@ impl Client {
             let receipt = answer.map_err(|error| self.with_first_cause(outgoing.content.id, error))?;
             self.await_look(outgoing.start.at).await.map_err(unknown)?;
             has_news |= self.has_news(asking);
+            if !self.has_news(asking) && self.shared.chain.rules_out(receipt.header(), receipt.id()) {
+                let detail = "its receipt is by keys that had been replaced before it was signed".into();
+                return Err(Error::Unknown { last: None, detail });
+            }
             if !has_news && outgoing.start.is_new(&outgoing.content, &receipt) {
                 return Ok(receipt);
             }

@@ -56,7 +56,9 @@ fn encoded(submission: &Submission) -> Result<Bytes, SubmissionError> {
 /// up. The chain forgets its headers then.
 fn is_proved(chain: &Chain, streamed: &Confirmation) -> bool {
     let is_kept = || chain.header(streamed.height()).as_ref() == Some(streamed.header());
-    !streamed.sealed.is_before_checkpoint && (chain.newest_recovery().is_none() || is_kept())
+    !streamed.sealed.is_before_checkpoint
+        && !chain.rules_out(streamed.header(), streamed.id())
+        && (chain.newest_recovery().is_none() || is_kept())
 }
 
 /// Fails for a rerun that may well be meant as a new payment.
@@ -123,8 +125,8 @@ impl Client {
         let is_enough = |receipt: &Confirmation| {
             start.is_new(content, receipt)
                 && receipt.is_for(content)
-                && is_proved(&self.shared.chain, receipt)
                 && self.is_covered_by_look()
+                && is_proved(&self.shared.chain, receipt)
                 && !self.has_news(asking)
         };
         match ended.end {
