@@ -744,6 +744,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The runs of 0.5.0](measurements/runs-of-0-5.md)
 - [The runs of release 0.7.0](measurements/runs-of-0-7.md)
 - [The runs on separate machines for version 0.4](measurements/runs-of-0-4.md)
+- [The small night beside 0.8.0](measurements/the-small-night-beside-0-8.md)
 - [Timing version 0.4 on one machine](measurements/timing-on-one-machine.md)
 - [Version 0.7 beside 0.6.0 on one machine](measurements/version-0-7-beside-0-6.md)
 - [What a return costs](measurements/what-a-return-costs.md)
