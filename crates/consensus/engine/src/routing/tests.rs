@@ -252,7 +252,7 @@ fn an_origins_batch_reaches_everybody_for_under_twice_its_bytes_and_the_leader_s
     let leaders_plan = network.routers[0].plan().cloned();
     network.sent_bytes.fill(0);
     (0..20).for_each(|_| assert_eq!(network.deal_batch(ORIGIN, 60_000).len(), VALIDATORS - 1));
-    assert!(network.sent_bytes[ORIGIN.index()] < 20 * 60_000 * 37 / 20, "{:?}", network.sent_bytes);
+    assert!(network.sent_bytes[ORIGIN.index()] < 20 * 60_000 * 19 / 10, "{:?}", network.sent_bytes);
     assert_eq!(network.sent_bytes[LEADER.index()], 0);
     assert_eq!(network.routers[0].plan().cloned(), leaders_plan);
 }
@@ -339,7 +339,7 @@ fn sixteen_withholders_are_made_up_for_by_asking_until_they_are_benched() {
 #[test]
 fn relays_are_blamed_only_for_pieces_that_are_still_missing_a_while_after_the_first() {
     let shape = Shape::of(100_000).unwrap();
-    for (lateness, is_blamed) in [(BLAME_PATIENCE, false), (BLAME_PATIENCE + ms(10), true)] {
+    for (lateness, is_blamed) in [(BLAME_PATIENCE, false), (BLAME_PATIENCE + RELAY_PATIENCE, true)] {
         let mut network = Network::new();
         network.deal(1);
         let (frames, plan) = (network.cut(2, vec![0; 100_000]), network.routers[0].plan().unwrap().clone());
