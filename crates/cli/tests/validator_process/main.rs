@@ -295,7 +295,7 @@ fn a_browser_shows_the_status_page_and_a_name_stays_text() {
     validator.await_page("/status.json", "transfers_per_s");
     let page = validator.browse();
     for words in
-        [">Ready<", ">pbft (byzantine)<", ">1 of 1, need 1<", "of 256.0 MiB", "<path d=\"M", "; leader<"]
+        [">Ready<", ">pbft (byzantine)<", ">1 of 1, need 1<", "of 384.0 MiB", "<path d=\"M", "; leader<"]
     {
         assert!(page.contains(words), "{words} is missing from {page}");
     }

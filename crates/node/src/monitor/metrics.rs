@@ -191,12 +191,11 @@ impl Page<'_> {
             engine.counters.view_changes,
         );
         let Counters { view_change_reasons, wasted_bytes, limited_ms, .. } = &engine.counters;
-        self.counters(
-            "limited_milliseconds",
-            "Time at each limit on payments under way",
-            "limit",
-            limited_ms,
-        );
+        let limited = Family::<[(&str, String); 1], Counter<f64, AtomicU64>>::default();
+        for (limit, ms) in limited_ms.iter() {
+            limited.get_or_create(&[("limit", limit.to_owned())]).inc_by(ms as f64 / 1000.0);
+        }
+        self.0.register("limited_seconds", "Time at each limit on payments under way", limited);
         self.counters("view_change_reasons", "The same by reason", "reason", view_change_reasons);
         self.counters("wasted_bytes", "Bytes from peers that committed nothing", "cause", wasted_bytes);
         self.counter("backstop_turns", "Leaders that the backstop appointed", engine.counters.backstop_turns);
