@@ -65,3 +65,19 @@ Validators then send 30 to 38 MB/s, which is about what these tunnels carry, and
 
 Two changes could feed those lines. Larger leases let more into a network that is already late. And spare pieces rose from 33 to between 57 and 81 bytes a line on calm nights, so slow machines seem to make origins deal flat although nobody lies.
 Both were judged only in the simulator, whose lines and machines are even. `the-night-with-credit-and-stages.patch` has a switch for each, so that the same machines can tell them apart.
+
+## The switches
+
+**Neither switch cures the night.** These runs are of d948c5c4 with that patch, on the second set of machines, in this order.
+
+| Leases | Flat dealing | Case | p50; p99 in ms | Bytes a line; spare pieces | Narrow quorums a second, of about 76 | Cores stolen: median; worst |
+|---|---|---|---|---|---|---|
+| Small | On | Calm | 240; 423 | 254; 63 | 61 | 0.5; 4.5 |
+| Small | Off | Calm | 265; 909 | 235; 38 | 5 | 0.7; 4.6 |
+| Small | On | Sixteen liars | 362; 8,913 | 317; 101 | 2 | 0.5; 4.3 |
+| Large | On | Calm | 247; 1,679 | 250; 58 | 45 | 0.6; 3.9 |
+| Small | On | Calm | 273; 2,736 | 250; 55 | 32 | 0.5; 3.6 |
+| Small | Off | Calm | 261; 868 | 226; 34 | 19 | 0.4; 4.2 |
+
+Calm nights do deal flat, at a cost of about 20 bytes a line. But the panel did worse without it. No calm run here changed the view or was held at a limit for more than 4% of its time.
+Both with a p99 over 1.5 s had a client that lost over two cores, and `bench` fell behind its schedule in every calm run. So a slow machine at a busy member, whether its client or its validator, is the next suspect. Six single runs settle little.
