@@ -744,6 +744,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The runs of 0.5.0](measurements/runs-of-0-5.md)
 - [The runs of release 0.7.0](measurements/runs-of-0-7.md)
 - [The runs on separate machines for version 0.4](measurements/runs-of-0-4.md)
+- [The small night beside 0.8.0](measurements/the-small-night-beside-0-8.md)
 - [Timing version 0.4 on one machine](measurements/timing-on-one-machine.md)
 - [Version 0.7 beside 0.6.0 on one machine](measurements/version-0-7-beside-0-6.md)
 - [What a return costs](measurements/what-a-return-costs.md)
@@ -775,6 +776,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Checking the first fixes after 0.7.0](checks/the-first-fixes-after-0-7.md)
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
+- [Deltas, the dispatcher and rival chains](checks/deltas-the-dispatcher-and-rival-chains.md)
 - [Drilling version 3](checks/drilling-version-3.md)
 - [Losses in version 5](checks/losses-in-version-5.md)
 - [Random certificates beside OpenSSL](checks/certificates-beside-openssl.md)
@@ -806,10 +808,12 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
 - [The last trials of 0.8.0](checks/the-last-trials-of-0-8.md)
 - [The manual beside the promises of 0.7.0](checks/the-manual-beside-the-promises-of-0-7.md)
+- [The path for data](checks/the-path-for-data.md)
 - [The review of the whole](checks/design-review.md)
 - [The seventeenth check](checks/the-seventeenth-check.md)
 - [The sixteenth check](checks/the-sixteenth-check.md)
 - [The tenth check](checks/the-tenth-check.md)
+- [The tests that credit changed](checks/the-tests-that-credit-changed.md)
 - [The thirteenth check](checks/the-thirteenth-check.md)
 - [The twelfth check](checks/the-twelfth-check.md)
 - [The upgrade to 0.8.0](checks/the-upgrade-to-0-8.md)

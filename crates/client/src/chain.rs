@@ -68,7 +68,7 @@ pub(crate) struct Chain {
     /// The height picks the lock, so that different blocks are checked side by side.
     checking: [Mutex<()>; CHECKING_LOCKS],
     highest: AtomicU64,
-    /// A witness's word has been checked against the keys of the current era.
+    /// A witness's word, or a proof of freshness, has been checked against the keys of the current era.
     has_taken_word: AtomicBool,
     /// How often an era has ended in which that was so.
     lapses: AtomicU64,
@@ -119,8 +119,21 @@ impl Chain {
         self.epochs.read().current().era()
     }
 
+    /// Whether a handoff shows that the keys which certified `header` had been replaced before it could hold the submission
+    /// with this `id`. That handoff may have been proved after the header.
+    pub fn rules_out(&self, header: &Header, id: SubmissionId) -> bool {
+        let epochs = self.epochs.read();
+        let end = epochs.handoffs().after(header.epoch).first();
+        end.is_some_and(|end| ends_before(end, header) || id.time() > end.header.time + limits::ID_EARLY_MAX)
+    }
+
     pub fn has_era(&self, era: Era) -> bool {
         self.epochs.read().has_era(era)
+    }
+
+    pub fn has_left_before_checkpoint(&self, member: ValidatorId) -> bool {
+        let root = self.root.current();
+        member.index() < root.keys.len() && !root.committee().has(member)
     }
 
     /// Fails unless `generation`, which `source` names in `epoch`, is the newest that this client can prove. An honest
@@ -148,6 +161,7 @@ impl Chain {
         check: impl FnOnce(&EpochChain) -> Result<(), ProofError>,
     ) -> Result<Era, Setback> {
         let epochs = self.epochs.read();
+        self.has_taken_word.store(true, Ordering::SeqCst);
         match epochs.current().era() {
             era if epoch < era.first => Err(Setback::refused(Cause::Behind, "its proof is by earlier keys")),
             era => match check(&epochs) {
@@ -157,7 +171,7 @@ impl Chain {
         }
     }
 
-    /// It changes when words that [`Self::key_of`] has borne out may be those of leavers, or of replaced keys.
+    /// It changes when words that [`Self::key_of`] or [`Self::check_in_era`] has borne out may be those of leavers, or of replaced keys.
     pub fn lapses(&self) -> u64 {
         self.lapses.load(Ordering::SeqCst)
     }
@@ -365,6 +379,7 @@ impl Chain {
             epochs.extend(handoff)?;
             self.seats.set(self.directory.members(&epochs));
             self.forget_given_up(handoff);
+            self.forget_forged(handoff);
             if handoff.begins_era() && self.has_taken_word.swap(false, Ordering::SeqCst) {
                 self.lapses.fetch_add(1, Ordering::SeqCst);
             }
@@ -471,6 +486,15 @@ impl Chain {
         }
     }
 
+    /// Only replaced keys can have certified a block of the handoff's epoch that lies beyond it.
+    fn forget_forged(&self, handoff: &Handoff) {
+        let mut recent = self.recent.write();
+        if recent.by_height.values().any(|sealed| ends_before(handoff, sealed.header())) {
+            *recent = Recent::default();
+            self.highest.fetch_min(handoff.header.height.0, Ordering::AcqRel);
+        }
+    }
+
     fn known(&self, headers: &[Header]) -> Option<Vec<Arc<Sealed>>> {
         let recent = self.recent.read();
         let find = |header: &Header| {
@@ -507,6 +531,10 @@ impl Chain {
         }
         Ok(proved)
     }
+}
+
+fn ends_before(Handoff { header: last, .. }: &Handoff, header: &Header) -> bool {
+    header.epoch <= last.epoch && (header.height >= last.height || header.time > last.time) && header != last
 }
 
 pub async fn handoffs_after(known: EpochNumber, source: &Api) -> Result<HandoffsReply, Setback> {

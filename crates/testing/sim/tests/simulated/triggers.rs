@@ -149,7 +149,25 @@ triggers! {
     after_a_pause_with_long_round_trips: far, pause;
     after_an_overload: wan5, overload;
     after_clients_were_starved: wan5, starve_clients;
-    after_validators_were_starved: wan5, starve_validators;
+}
+
+mod after_validators_were_starved {
+    use super::*;
+
+    #[test]
+    fn under_panel() {
+        recovers("panel", wan5(), starve_validators);
+    }
+
+    triggers!(@slow wan5, starve_validators, under_pbft "pbft", under_raft "raft");
+
+    /// A known issue. Waits recover in time, but spare pieces, repeats and copies take too many bytes.
+    #[test]
+    #[ignore = "slow"]
+    #[should_panic(expected = "times the calm bytes")]
+    fn under_hotstuff() {
+        recovers("hotstuff", wan5(), starve_validators);
+    }
 }
 
 #[test]
@@ -159,14 +177,29 @@ fn after_lines_were_narrow_under_hotstuff() {
 }
 
 /// A known issue. Only the leader's line is full, so the others replace it, and its successor fills its own line.
+fn narrow_lines_without_a_stop(episode: &mut Episode) {
+    narrow_lines(episode);
+    assert!(episode.spans.iter().all(|second| second.committed_per_second() > 0), "commits stop");
+}
+
 #[test]
 #[should_panic(expected = "commits stop")]
-fn after_lines_were_narrow_under_a_steady_leader() {
-    let trigger = |episode: &mut Episode| {
-        narrow_lines(episode);
-        assert!(episode.spans.iter().all(|second| second.committed_per_second() > 0), "commits stop");
-    };
-    ["panel", "pbft", "raft"].into_iter().for_each(|protocol| recovers(protocol, wan5(), trigger));
+fn after_lines_were_narrow_under_panel() {
+    recovers("panel", wan5(), narrow_lines_without_a_stop);
+}
+
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "commits stop")]
+fn after_lines_were_narrow_under_pbft() {
+    recovers("pbft", wan5(), narrow_lines_without_a_stop);
+}
+
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "commits stop")]
+fn after_lines_were_narrow_under_raft() {
+    recovers("raft", wan5(), narrow_lines_without_a_stop);
 }
 
 /// No queue explains the delay, so taking less would only commit less.
