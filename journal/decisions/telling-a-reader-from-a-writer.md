@@ -32,3 +32,5 @@ where closing the file used to show it too. No usual tool for copying or restori
 ## The tests
 
 `database/tests.rs` opens all three files for writing during a commit, and writes one byte into each during another. `adapter/standby.rs` queries a paying adapter from another process.
+
+[Checking every page](checking-every-page.md) has since replaced the check after a close, and the watch leaves the `-shm` file alone.

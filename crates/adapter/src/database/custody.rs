@@ -1,39 +1,25 @@
-//! Tells whether anybody else has written a database's files. A running adapter then stops using it, since it no longer
-//! knows what the files hold.
+//! Stops the use of a database once anybody else has written its files, since what is stored from then on might be lost.
 //!
 //! Between commits, the files' lengths and times show that. A commit changes those too, so the files are also
-//! [watched](super::watch). If the watch cannot tell a query from a write, the [seal] decides. That reads the whole database,
-//! and everybody waits for it.
+//! [watched](super::watch). No answer rests on either, since [every page is checked](super::checked) as it is read.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
 use std::{fs, io};
 
-use parking_lot::{Mutex, RwLock};
-use rusqlite::ErrorCode::{DatabaseBusy, OutOfMemory};
-use rusqlite::{Connection, Transaction, ffi};
+use parking_lot::RwLock;
+use rusqlite::ffi;
 
+use super::checked::CheckedFiles;
 use super::watch::Watch;
-use super::{open_reader, seal};
 
 /// The files as the writer has left them.
 pub struct Custody {
     pub path: PathBuf,
+    pub files: Arc<CheckedFiles>,
     left: RwLock<Left>,
     watch: Watch,
-    /// Nothing is committed while another thread holds it.
-    sealed: Mutex<Sealed>,
-    /// So many of the watch's closes have proved harmless.
-    cleared: AtomicU64,
-}
-
-#[derive(Default)]
-struct Sealed {
-    /// That of the last commit, once there has been one.
-    value: Option<i64>,
-    /// It stays open, since the watch would count its close too.
-    reader: Option<Connection>,
 }
 
 struct Left {
@@ -50,71 +36,32 @@ struct Seen {
 }
 
 impl Custody {
-    pub fn take(path: &Path) -> io::Result<Self> {
+    pub fn take(path: &Path, files: Arc<CheckedFiles>) -> io::Result<Self> {
         let watch = Watch::begin(path)?;
         let left = RwLock::new(Left { files: see(path), is_writing: false });
-        Ok(Self { path: path.into(), left, watch, sealed: Mutex::default(), cleared: 0.into() })
+        Ok(Self { path: path.into(), files, left, watch })
     }
 
     pub fn check(&self) -> rusqlite::Result<()> {
-        self.compare(&self.left.read())?;
-        self.clear_closes()
+        self.compare(&self.left.read()).map(drop)
     }
 
-    fn clear_closes(&self) -> rusqlite::Result<()> {
-        let heard = self.watch.closes();
-        if self.cleared.load(Ordering::SeqCst) >= heard {
-            return Ok(());
-        }
-        let Sealed { value, reader } = &mut *self.sealed.lock();
-        self.require(!self.watch.has_heard())?;
-        let (heard, is_cleared) = (self.watch.closes(), self.cleared.load(Ordering::SeqCst) >= heard);
-        if let Some(value) = value.filter(|_| !is_cleared) {
-            let reader = match reader {
-                Some(reader) => reader,
-                None => reader.insert(open_reader(&self.path)?),
-            };
-            reader.execute_batch("PRAGMA shrink_memory")?;
-            match seal::is_intact(reader).and_then(|is_intact| Ok(is_intact && seal::value(reader)? == value))
-            {
-                // These say nothing of the file, so the next request looks again.
-                Err(error) if matches!(error.sqlite_error_code(), Some(DatabaseBusy | OutOfMemory)) => {
-                    return Err(error);
-                }
-                is_own => self.require(is_own == Ok(true))?,
-            }
-            self.cleared.store(heard, Ordering::SeqCst);
-        }
-        Ok(())
+    /// Leaves out the look at the lengths and times.
+    pub fn check_briefly(&self) -> rusqlite::Result<()> {
+        if self.files.is_altered() || self.watch.has_heard() { Err(replaced(&self.path)) } else { Ok(()) }
     }
 
-    /// Makes sure that `transaction` builds on the last commit.
-    pub fn check_beginning(&self, transaction: &Transaction) -> rusqlite::Result<()> {
-        let found = seal::value(transaction)?;
-        self.require(self.sealed.lock().value == Some(found))
+    /// Gives the reason for a failure, if that is somebody else's write.
+    pub fn explain(&self, error: rusqlite::Error) -> rusqlite::Error {
+        self.check().err().unwrap_or(error)
     }
 
-    pub fn commit(&self, transaction: Transaction) -> rusqlite::Result<()> {
-        let (value, mut sealed) = (seal::value(&transaction)?, self.sealed.lock());
-        transaction.commit().map(|()| sealed.value = Some(value))
-    }
-
-    /// A failure lasts.
-    fn require(&self, is_own: bool) -> rusqlite::Result<()> {
-        if !is_own {
-            self.watch.note_write();
-            return Err(replaced(&self.path));
-        }
-        Ok(())
-    }
-
-    /// Lets `write` change the files, which it may do even if it fails.
+    /// Lets `write` change the files, which it may do even if it fails. What shows only afterwards fails the next call.
     pub fn change<T>(&self, write: impl FnOnce() -> rusqlite::Result<T>) -> rusqlite::Result<T> {
         self.turn_to(true)?;
         let written = write();
-        self.turn_to(false)?;
-        self.clear_closes()?;
-        written
+        self.turn_to(false).ok();
+        written.map_err(|error| self.explain(error))
     }
 
     fn turn_to(&self, is_writing: bool) -> rusqlite::Result<()> {
@@ -123,13 +70,17 @@ impl Custody {
         Ok(())
     }
 
+    /// A failure lasts.
     fn compare(&self, left: &Left) -> rusqlite::Result<[Seen; 2]> {
         let fits = |(old, new): (&Seen, &Seen)| {
             old.file == new.file && (left.is_writing || old.contents == new.contents)
         };
         match left.files.zip(see(&self.path)) {
-            Some((old, new)) if old.iter().zip(&new).all(fits) && !self.watch.has_heard() => Ok(new),
-            _ => Err(replaced(&self.path)),
+            Some((old, new)) if old.iter().zip(&new).all(fits) => self.check_briefly().map(|()| new),
+            _ => {
+                self.files.note_altered();
+                Err(replaced(&self.path))
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod ages;
 mod alias;
+mod checked;
 mod custody;
 mod seal;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use switchyard_client::FileError;
 
 pub use self::ages::Ages;
 use self::alias::Alias;
+use self::checked::{Checked, CheckedFiles, PAGE_BYTES};
 use self::custody::Custody;
 pub use self::writer::Writer;
 
@@ -57,43 +59,42 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileE
         FileError::new(path, format!("cannot open it under a second name, which is a hard link: {error}"))
     };
     let alias = Alias::make(path).map_err(failed)?;
-    let mut connection = Connection::open(alias.path()).map_err(damaged(path))?;
+    let files = CheckedFiles::new();
+    let connection = files.connect(&alias.path(), OpenFlags::default()).map_err(damaged(path))?;
     // Closing would otherwise write a log that has been refused into a file that may be good.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(damaged(path))?;
     connection.execute_batch(settings).map_err(damaged(path))?;
-    let format: u32 =
-        connection.query_row("PRAGMA user_version", [], |row| row.get(0)).map_err(damaged(path))?;
-    if format > FORMAT {
+    let pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+    if pragma("user_version").map_err(damaged(path))? > FORMAT {
         return Err(FileError::new(path, "a later release has written this database"));
+    }
+    if pragma("page_size").map_err(damaged(path))? as usize != PAGE_BYTES {
+        return Err(FileError::new(path, format!("its pages must have {PAGE_BYTES} bytes")));
     }
     // The first read makes the log's files.
     let begin = "PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY; SELECT count(*) FROM sqlite_schema";
     connection.execute_batch(begin).map_err(damaged(path))?;
     alias.publish().map_err(failed)?;
-    let custody = Custody::take(path).map_err(|error| {
+    let custody = Custody::take(path, files).map_err(|error| {
         FileError::new(path, format!("cannot watch it: {error}. Raise the limits in /proc/sys/fs/inotify"))
     })?;
     if !seal::is_intact(&connection).map_err(damaged(path))? {
         return Err(FileError::new(path, TORN));
     }
-    custody.change(|| set_up(&mut connection, &custody, tables)).map_err(damaged(path))?;
+    custody.change(|| set_up(&connection, tables)).map_err(damaged(path))?;
     Ok(Database { connection, custody: custody.into() })
 }
 
-fn set_up(connection: &mut Connection, custody: &Custody, tables: &str) -> rusqlite::Result<()> {
-    let transaction = connection.transaction()?;
+fn set_up(connection: &Connection, tables: &str) -> rusqlite::Result<()> {
+    let transaction = connection.unchecked_transaction()?;
     transaction.execute_batch(&format!("{tables}; {}; PRAGMA user_version = {FORMAT}", ages::TABLE))?;
     seal::keep(&transaction)?;
-    custody.commit(transaction)
-}
-
-fn open_reader(path: &Path) -> rusqlite::Result<Connection> {
-    Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX)
+    transaction.commit()
 }
 
 /// A file's one writer. It and its readers fail once anybody else has written the file.
 pub struct Database {
-    connection: Connection,
+    connection: Checked,
     custody: Arc<Custody>,
 }
 
@@ -108,10 +109,10 @@ impl Database {
         change: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
         self.custody.change(|| {
-            let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            self.custody.check_beginning(&transaction)?;
+            let transaction = Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
             let result = change(&transaction)?;
-            self.custody.commit(transaction).map(|()| result)
+            self.custody.check_briefly()?;
+            transaction.commit().map(|()| result)
         })
     }
 }
@@ -153,7 +154,7 @@ pub fn group_commit<T: Send + 'static>(
 /// Connections that only read. There are as many as threads have ever read at once.
 pub struct Readers {
     custody: Arc<Custody>,
-    idle: Mutex<Vec<Connection>>,
+    idle: Mutex<Vec<Checked>>,
 }
 
 impl Readers {
@@ -161,19 +162,25 @@ impl Readers {
         self.custody.check()
     }
 
-    /// Runs one query. Its rows are few and it waits only for [a check of the seal](custody), so it may run on a thread of the runtime.
+    /// Runs one query. Its rows are few and it waits for no writer, so it may run on a thread of the runtime.
     pub fn query<T>(
         &self,
         sql: &str,
         values: impl rusqlite::Params,
         read: impl FnMut(&Row) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<Vec<T>> {
+        self.custody.check_briefly()?;
         let idle = self.idle.lock().pop();
-        let connection = idle.map_or_else(|| open_reader(&self.custody.path), Ok)?;
-        let rows =
+        let connection = idle.map_or_else(|| self.connect(), Ok)?;
+        let rows: rusqlite::Result<_> =
             connection.prepare_cached(sql).and_then(|mut query| query.query_map(values, read)?.collect());
         self.idle.lock().push(connection);
+        rows.map_err(|error| self.custody.explain(error))
+    }
+
+    fn connect(&self) -> rusqlite::Result<Checked> {
         self.custody.check()?;
-        rows
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        self.custody.files.connect(&self.custody.path, flags)
     }
 }

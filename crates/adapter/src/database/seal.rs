@@ -23,7 +23,7 @@ pub fn keep(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-pub fn value(connection: &Connection) -> Result<i64> {
+fn value(connection: &Connection) -> Result<i64> {
     connection.prepare_cached("SELECT value FROM seal")?.query_row([], |row| row.get(0))
 }
 

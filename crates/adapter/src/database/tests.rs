@@ -1,8 +1,9 @@
 use std::fs;
+use std::io::Read;
+use std::process::{Child, Command, Stdio};
 
 use super::*;
 
-const PAGE_BYTES: usize = 4096;
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS a (n); CREATE TABLE IF NOT EXISTS b (n); CREATE INDEX IF NOT EXISTS by_n ON b (n)";
 const COMMITS: [&str; 4] = [
@@ -160,8 +161,8 @@ fn a_program_that_opens_the_files_and_writes_nothing_disturbs_nothing() {
 }
 
 #[test]
-fn a_write_during_a_commit_is_noticed_in_each_file_although_that_stays_open() {
-    for end in alias::ENDINGS {
+fn a_write_during_a_commit_is_noticed_in_the_main_file_and_the_log_although_that_stays_open() {
+    for end in ["db", "db-wal"] {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("own.db");
         let mut database = open_small(&path).unwrap();
@@ -175,38 +176,63 @@ fn a_write_during_a_commit_is_noticed_in_each_file_although_that_stays_open() {
     }
 }
 
-/// The kernel reports neither kind of write to the database's folder.
+/// Puts a backup over a file in one of two ways that the kernel does not report, and keeps the file open.
+fn restore_unheard(backup: &Path, own: &Path, is_mapped: bool) -> Child {
+    const RESTORE: &str = "import mmap, os, sys
+backup, own, is_mapped = sys.argv[1:]
+new = open(backup, 'rb').read()
+os.link(own, backup + '.link')
+file = open(backup + '.link', 'r+b', 0)
+(mmap.mmap(file.fileno(), 0) if is_mapped == 'true' else file).write(new)
+print(flush=True)
+sys.stdin.read()";
+    let mut python = Command::new("python3");
+    python.args(["-c", RESTORE]).args([backup, own]).arg(is_mapped.to_string());
+    let mut child = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    child
+}
+
+/// The newest commit does not touch the page of the row. So a copy of the main file alone leaves all else up to date.
 #[test]
-fn a_copy_through_another_link_or_a_mapping_during_a_commit_is_noticed() {
-    const MAP: &str = "import mmap, sys
-new, file = open(sys.argv[1], 'rb').read(), open(sys.argv[2], 'r+b')
-mmap.mmap(file.fileno(), 0)[:len(new)] = new";
-    for is_mapped in [false, true] {
+fn no_unheard_copy_of_any_of_the_files_hides_a_row() {
+    let mut refusals = 0;
+    for case in 0..32 {
+        let (is_mapped, is_checkpointed) = (case & 8 != 0, case & 16 != 0);
         let [folder, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (path, backup) = (folder.path().join("own.db"), other.path().join("backup.db"));
-        let mut database = open_small(&path).unwrap();
+        let mut database = open(&path, "PRAGMA synchronous = OFF", TABLES).unwrap();
+        let commit = |database: &mut Database, statements, is_checkpointed: bool| {
+            database.write(|transaction| transaction.execute_batch(statements)).unwrap();
+            let checkpoint = if is_checkpointed { "PRAGMA wal_checkpoint" } else { "" };
+            database.custody.change(|| database.connection.execute_batch(checkpoint)).unwrap();
+        };
+        commit(&mut database, COMMITS[0], true);
         let files = alias::ENDINGS.map(|end| [&backup, &path].map(|its| its.with_extension(end)));
         files.iter().for_each(|[backup, own]| _ = fs::copy(own, backup).unwrap());
-        database.write(|transaction| transaction.execute_batch(COMMITS[0])).unwrap();
-        let restore = |[backup, own]: &[PathBuf; 2]| {
-            if is_mapped {
-                let copied =
-                    std::process::Command::new("python3").args(["-c", MAP]).args([backup, own]).status();
-                return assert!(copied.unwrap().success());
-            }
-            let link = other.path().join(own.file_name().unwrap());
-            fs::hard_link(own, &link).unwrap();
-            let mut file = fs::File::options().write(true).open(link).unwrap();
-            std::io::Write::write_all(&mut file, &fs::read(backup).unwrap()).unwrap();
-        };
-        let written = database.write(|_| {
-            files.iter().for_each(restore);
+        commit(&mut database, "INSERT INTO b VALUES (9)", is_checkpointed);
+        commit(&mut database, COMMITS[3], false);
+
+        let mut holders = Vec::new();
+        let written = database.write(|transaction| {
+            transaction.execute_batch(COMMITS[3])?;
+            let chosen = files.iter().enumerate().filter(|(bit, _)| case >> bit & 1 == 1);
+            holders.extend(chosen.map(|(_, [backup, own])| restore_unheard(backup, own, is_mapped)));
             Ok(())
         });
-        let read = database.readers().query("SELECT n FROM a", [], |_| Ok(())).map(drop);
-        for result in [written, read] {
-            let error = result.expect_err("the copy has gone unnoticed").to_string();
-            assert!(error.contains("while the adapter ran"), "{error}");
+        let read = database.readers().query("SELECT n FROM b WHERE n = 9", [], |_| Ok(()));
+        match read {
+            Ok(rows) => assert_eq!((rows.len(), written), (1, Ok(())), "case {case}"),
+            Err(error) => {
+                assert!(
+                    case % 8 > 0 && error.to_string().contains("while the adapter ran"),
+                    "{case}: {error}"
+                );
+                assert!(database.write(|_| Ok(())).is_err(), "case {case}: the refusal has not lasted");
+                refusals += 1;
+            }
         }
+        holders.iter_mut().for_each(|holder| assert!(holder.wait().unwrap().success()));
     }
+    assert!(refusals > 0, "no copy has changed anything");
 }

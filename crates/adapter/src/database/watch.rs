@@ -1,8 +1,5 @@
-//! Hears from the kernel when a database's file is written or moved under its real name. The adapter's own writer uses an
+//! Hears from the kernel when a database's main file or log is written or moved under its real name. The adapter's own writer uses an
 //! [alias](super::alias), so that was somebody else.
-//!
-//! A write through a mapping or another hard link shows only as the closing of a file that was open for writing. So does a mere
-//! query, since SQLite opens a log for writing even to read it. Such closes are only counted.
 
 use std::ffi::OsString;
 use std::io;
@@ -10,14 +7,12 @@ use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::RwLock;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::{Errno, ioctl_fionread};
-
-use super::alias::ENDINGS;
 
 /// A user may have only 128 queues by default, so the process shares one.
 static QUEUE: RwLock<Option<Queue>> = RwLock::new(None);
@@ -29,10 +24,8 @@ struct Queue {
 
 struct Watched {
     folder: i32,
-    names: [OsString; 3],
+    names: [OsString; 2],
     has_heard: AtomicBool,
-    files: Vec<i32>,
-    closes: AtomicU64,
 }
 
 impl Queue {
@@ -42,12 +35,6 @@ impl Queue {
         loop {
             match reader.next() {
                 Err(Errno::AGAIN) => return,
-                Ok(event) if event.events().contains(ReadFlags::CLOSE_WRITE) => {
-                    let all = self.watched.iter().filter_map(Weak::upgrade);
-                    for its in all.filter(|its| its.files.contains(&event.wd())) {
-                        its.closes.fetch_add(1, Ordering::SeqCst);
-                    }
-                }
                 // An event without a name concerns the whole folder.
                 Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => self.tell(|its| {
                     let is_its =
@@ -80,20 +67,15 @@ impl Watch {
         // Another database may have had the folder watched while these files got their names.
         queue.read_events();
         let events = WatchFlags::MODIFY | WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::MOVE_SELF;
-        let watch_file = |ending| {
-            inotify::add_watch(&queue.events, database.with_extension(ending), WatchFlags::CLOSE_WRITE)
-        };
         let watched = Arc::new(Watched {
             folder: inotify::add_watch(
                 &queue.events,
                 database.parent().expect("a database is in a folder"),
                 events,
             )?,
-            names: ENDINGS
+            names: ["db", "db-wal"]
                 .map(|ending| database.with_extension(ending).file_name().unwrap_or_default().into()),
             has_heard: false.into(),
-            files: ENDINGS.into_iter().map(watch_file).collect::<Result<_, _>>()?,
-            closes: 0.into(),
         });
         queue.watched.retain(|its| its.strong_count() > 0);
         queue.watched.push(Arc::downgrade(&watched));
@@ -107,15 +89,5 @@ impl Watch {
             QUEUE.write().iter().for_each(Queue::read_events);
         }
         self.0.has_heard.load(Ordering::SeqCst)
-    }
-
-    /// As of the last call of [`Self::has_heard`].
-    pub fn closes(&self) -> u64 {
-        self.0.closes.load(Ordering::SeqCst)
-    }
-
-    /// For a write that has shown in another way.
-    pub fn note_write(&self) {
-        self.0.has_heard.store(true, Ordering::SeqCst);
     }
 }

@@ -24,7 +24,14 @@ impl Adapter {
 
     /// Gives the error of an adapter that does not start.
     pub fn try_start(mut command: Command) -> Result<Self, Value> {
-        let mut process = command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut process =
+            command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        // The output of a test that fails then has all but the adapter's routine lines.
+        let (log, id) = (BufReader::new(process.stderr.take().unwrap()).lines(), process.id());
+        std::thread::spawn(move || {
+            let lines = log.map_while(Result::ok).filter(|line| !line.contains("\"INFO\""));
+            lines.for_each(|line| eprintln!("adapter {id}: {line}"));
+        });
         let line = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         let said: Value = serde_json::from_str(&line).unwrap();
         let Some((_, address)) = said["url"].as_str().and_then(|url| url.split_once("//")) else {
@@ -61,6 +68,9 @@ impl std::ops::Deref for Adapter {
 
 impl Drop for Adapter {
     fn drop(&mut self) {
+        if let Ok(Some(status)) = self.process.try_wait() {
+            eprintln!("adapter {} had ended: {status}", self.process.id());
+        }
         self.process.kill().and_then(|()| self.process.wait()).ok();
     }
 }
@@ -123,13 +133,20 @@ impl Http {
         self.await_verdict().expect("the adapter has no gap")
     }
 
-    /// Runs that command, and waits until the adapter pays.
+    /// Runs that command, and gives it.
     #[track_caller]
-    pub fn accept_gaps(&self) {
+    pub fn run_accept_gap(&self) -> String {
         let command = self.await_gaps();
         let words = command.split(' ').skip(1);
         let ran = Command::new(env!("CARGO_BIN_EXE_switchyard")).args(words).output().unwrap();
         assert!(ran.status.success(), "{ran:?}");
+        command
+    }
+
+    /// Runs that command, and waits until the adapter pays.
+    #[track_caller]
+    pub fn accept_gaps(&self) {
+        let command = self.run_accept_gap();
         let is_ready = |_| {
             std::thread::sleep(Duration::from_millis(50));
             let status = self.get("/v1/status");
