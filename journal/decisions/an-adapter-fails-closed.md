@@ -30,7 +30,7 @@ The grace for absent validators, the tables `given_up` and `asked`, and the esti
 | | Every adapter | Chosen. The name begins after the last undone block that the index has read, so it does not cover an index that has read less. Its hash covers that block, since [one loss can give up several chains](../checks/the-adapter-s-new-rules.md). |
 | An old index whose next block is pruned | Go on at once, as a new index does | That retires lines which callers may not have read. So it waits for the archive or the acceptance. |
 
-After an accepted gap, the lines of the last five days may be retired. A `TxId` is then looked for among the retired keys too, and messages of those days are no longer refused for their date.
+At first an accepted gap could lie in the last five days, which [was taken back](checking-every-page.md#promise-s11). Those days' lines could then be retired. A `TxId` is then looked for among the retired keys too, and messages of those days are no longer refused for their date.
 
 ## Indexes that have been through a loss
 

@@ -1,6 +1,6 @@
 //! Whether the index reaches back far enough to show that a key is unused.
 //!
-//! It must [have the keys](Keys) of all blocks. Of a [gap](super::gaps) that its operator has accepted, it still looks for the
+//! It must have all lines of the last five days, and [the keys](Keys) of all blocks. Of a [gap](super::gaps) that its operator has accepted, it still looks for the
 //! holds that may have lasted into the last five days. The index lacks the lines up to some time, apart from those
 //! that it has [retired](super::pruner). A hold from such a block may have lasted into the five days. Then it shows as held
 //! money or as an end for which the index has no placing line.
@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use switchyard_client::Proofs;
+use switchyard_client::{Proofs, now};
 use switchyard_types::limits::{HOLD_LIFE_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 use tokio::task::{block_in_place, yield_now};
@@ -64,9 +64,9 @@ impl Coverage {
         self.has_all(life) || self.is_stuck
     }
 
-    /// Whether no hold of this `life` needs looking for. A plain payment leaves no trace but its line.
+    /// Whether no hold of this `life` needs looking for.
     fn shows_all(&self, life: Duration) -> bool {
-        self.keys == Keys::Whole && (self.has_all(life) || life.is_zero() && self.is_stuck)
+        self.keys == Keys::Whole && self.has_all(life)
     }
 }
 
@@ -170,10 +170,26 @@ impl Adapter {
         }
     }
 
-    /// Waits for all keys, and for the lines of the last five days that can be had. It fails while a gap is open.
+    /// Waits for all keys, and for the lines of the last five days. It fails while a gap is open, or lies in those days.
     pub async fn require_five_days(&self) -> Result<Coverage> {
-        let known = self.reach_back_for(Duration::ZERO).await;
-        if let Keys::Missing(problem) = known.keys { Err(problem) } else { Ok(known) }
+        let mut known = self.reach_back_for(Duration::ZERO).await;
+        if let Keys::Missing(problem) = known.keys {
+            return Err(problem);
+        }
+        // An idle chain has no block that shows the days to have passed.
+        if !known.has_all(Duration::ZERO) && known.unread < time::ago(HISTORY, now()) {
+            let newest = Box::pin(self.client.close_period((known.unread + HISTORY).next())).await?;
+            known.block_time = newest.time;
+            self.coverage.send_modify(|it| it.block_time = it.block_time.max(newest.time));
+        }
+        require!(
+            known.has_all(Duration::ZERO),
+            HistoryMissing,
+            "the adapter cannot read the last five days of the chain, in which callers may repeat any key, so it pays nothing \
+             before {}. {ADVICE}",
+            time::show(known.unread + HISTORY)
+        );
+        Ok(known)
     }
 
     /// Waits until the index has all keys and all payments of this `life`, or all that it can get.

@@ -248,7 +248,6 @@ impl Adapter {
         if known.unread >= start {
             known = self.reach_back_for(age.saturating_sub(HISTORY).min(HOLD_LIFE_MAX)).await;
         }
-        // The index knows every key of the last five days, but for those of a gap that its operator has accepted.
         let may_be_forgotten = known.unread >= start && age >= HISTORY || age >= self.config.keeping();
         require!(
             !may_be_forgotten || self.index.span()?.base == Height(0),

@@ -98,7 +98,7 @@ fn a_new_index_pays_no_old_key_again_whose_block_only_a_stopped_validator_has() 
 
 /// Both a new index and an old backup then lack blocks of today.
 #[test]
-fn on_a_network_that_prunes_at_once_an_adapter_goes_on_with_the_archive_or_one_command() {
+fn on_a_network_that_prunes_at_once_an_adapter_goes_on_with_the_archive_or_five_days_after_one_command() {
     let mut calendar = Calendar::start(None);
     for dir in ["restored", "accepting"] {
         let adapter = start(&calendar, &format!("--dir {dir} --timeout 100"));
@@ -121,9 +121,13 @@ fn on_a_network_that_prunes_at_once_an_adapter_goes_on_with_the_archive_or_one_c
         assert_eq!(adapter.pay("new", &rent()).json(200)["repeat"], is_repeat);
         assert_eq!(adapter.follow(&mut "0".into()).len(), 4);
     }
+    for dir in ["accepting", "first"] {
+        accept_in_vain(&start(&calendar, &format!("--dir {dir} --timeout 100")));
+    }
+    calendar.pass(5 * DAY + DAY / 24);
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
     for (dir, is_repeat) in [("accepting", false), ("first", true)] {
         let adapter = start(&calendar, &format!("--dir {dir} --timeout 100"));
-        adapter.accept_gaps();
         assert_eq!(adapter.pay("newest", &rent()).json(200)["repeat"], is_repeat);
         if dir == "accepting" {
             adapter.pay(dir, &rent()).fails(503, "history_missing");
@@ -140,9 +144,14 @@ fn one_command_accepts_all_that_a_quiet_network_has_just_pruned() {
     crate::pruned::prune(&net.folder);
     // The last snapshot may still prune more, and a gap that grows needs another command.
     std::thread::sleep(Duration::from_secs(3));
-    let adapter = super::start_adapter(&net.folder, 2, "a");
-    adapter.accept_gaps();
-    adapter.pay("new", &rent()).json(200);
+    accept_in_vain(&super::start_adapter(&net.folder, 2, "a"));
+}
+
+/// No gap is left open, but a caller may still repeat a key of the last five days.
+fn accept_in_vain(adapter: &Adapter) {
+    adapter.run_accept_gap();
+    eventually(|| adapter.get("/v1/status").body.contains("the last five days").then_some(()));
+    adapter.pay("old", &rent()).fails(503, "history_missing");
 }
 
 fn prune_behind_the_archive(calendar: &mut Calendar, height: &Value) {

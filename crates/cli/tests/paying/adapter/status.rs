@@ -8,12 +8,14 @@ use super::{eventually, start_adapter, start_net};
 use crate::calendar::{Calendar, DAY};
 
 /// The validators' clocks are days apart, so they prove their latest block but commit nothing.
+///
+/// The fourth stays down. With it, a moment's silence of the slowest moves the others' median, and they then agree on a time.
 fn stall() -> (Calendar, Adapter) {
     let mut calendar = Calendar::of(start_net());
     let adapter = start_adapter(&calendar.net.folder, 0, "a");
     adapter.pay("first", &order(0, 1, "0.01")).json(200);
     calendar.net.processes.kill_all();
-    for (validator, days) in (0..4).zip(0..) {
+    for (validator, days) in (0..3).zip(0..) {
         calendar.ahead = days * DAY;
         calendar.start_one(ValidatorId(validator));
     }
