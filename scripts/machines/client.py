@@ -58,6 +58,7 @@ class Client:
 
     def measure(self, result: dict[str, Any]) -> None:
         pid, case = self.process.pid, self.run.case
+        result["seconds"] = usage.record_seconds(usage.cores, self.run.sending_from, self.run.measuring_until)
         if "clients" in items(case.profile):
             sleep_until(self.run.measuring_from - usage.PROFILE_SECONDS)
             result["profile"] = usage.profile(pid, self.net)

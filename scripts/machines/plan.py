@@ -9,7 +9,7 @@ from pathlib import Path
 WARM_UP_SECONDS = 5
 # Between two runs, for stopping the processes and removing their data.
 PAUSE_SECONDS = 4
-FAULTS = ("kill", "freeze", "stutter", "restart", "drain", "wipe")
+FAULTS = ("kill", "freeze", "stall", "stutter", "rob", "restart", "drain", "wipe")
 
 
 @dataclass(frozen=True)
@@ -27,6 +27,11 @@ class Case:
     keys: int = 0
     # With 0, history is kept whole.
     prune: int = 0
+    # These are added to the loss and to the round trips of the validators' links.
+    loss_percent: float = 0.0
+    added_ms: int = 0
+    # With 1, even machines behave as shared hosts do. See roughness.py.
+    rough: int = 0
     # For the validators to start and `bench` to sign ahead; for measuring; for checking the answers.
     lead: int = 22
     seconds: int = 30
@@ -53,6 +58,7 @@ class Case:
 
 SIXTEEN = "+".join(map(str, range(2, 49, 3)))
 NIGHT = Case(load="--night", accounts=300_000_000, keys=1_000, lead=75, tail=75)
+LIARS = replace(NIGHT, liar="scheme", victims=SIXTEEN, bench="--busy-members=3-4")
 CASES = {
     "reference": Case(),
     "burst": Case(load="--rate 20000 --burst 10", tail=40),
@@ -60,6 +66,7 @@ CASES = {
     "step": replace(NIGHT, load="--night --step"),
     "flood": replace(NIGHT, load="--night --read-flood"),
     "plain": replace(NIGHT, load="--night --plain"),
+    "peak": replace(NIGHT, load="--night --plain", bench="--rate=450000"),
     # These two need `bench=--capacity=RATE`.
     "overload-2": replace(NIGHT, load="--night --plain --overload 2"),
     "overload-10": replace(NIGHT, load="--night --plain --overload 10"),
@@ -67,6 +74,12 @@ CASES = {
     "kill-leader": replace(NIGHT, fault="kill"),
     "freeze-leader": replace(NIGHT, fault="freeze"),
     "lose-region": replace(NIGHT, fault="freeze", victims="region"),
+    "down-region": replace(NIGHT, fault="kill", fault_at=0, victims="region"),
+    "down-16": replace(NIGHT, fault="kill", fault_at=0, victims=SIXTEEN, bench="--busy-members=3-4"),
+    "loss": replace(NIGHT, loss_percent=1.0),
+    "stall": replace(NIGHT, fault="stall", victims="all"),
+    "stall-far": replace(NIGHT, fault="stall", victims="all", added_ms=150),
+    "rob": replace(NIGHT, fault="rob", fault_at=0, victims="0+1+2+3+4"),
     "stutter": replace(NIGHT, fault="stutter", fault_at=0, victims="0+1+2+3+4"),
     "restart": replace(NIGHT, fault="restart", victims="3", seconds=60, tail=120),
     "restart-16": replace(NIGHT, fault="restart", victims=SIXTEEN, seconds=60, tail=120),
@@ -74,7 +87,10 @@ CASES = {
     "drain": replace(NIGHT, fault="drain", victims="leader", seconds=60, tail=120),
     "drain-16": replace(NIGHT, fault="drain", victims=SIXTEEN, seconds=60, tail=120),
     # This needs `switchyard-drill` beside the build, as BUILD-drill.
-    "liars": replace(NIGHT, liar="scheme", victims=SIXTEEN, bench="--busy-members=3-4"),
+    "liars": LIARS,
+    # These are for small_night.sh, since separate machines are rough enough.
+    "rough": replace(NIGHT, rough=1),
+    "rough-liars": replace(LIARS, rough=1),
     "retire": replace(NIGHT, command="member+now+--retire=48"),
     # This needs a build with the feature `trial-release`.
     "rolling": replace(

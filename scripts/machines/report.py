@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from phases import print_phases
+from tail import print_tail
 from usage import Figures
 
 # One machine's result of one run, or the summary from `bench merge`.
@@ -168,6 +169,9 @@ def main() -> None:
         "--tables", action="store_true", help="also show threads, stages, memory and counters"
     )
     parser.add_argument("--phases", action="store_true", help="also show where the time went, in Markdown")
+    parser.add_argument(
+        "--tail", action="store_true", help="also show when and whose the slowest transfers were"
+    )
     options = parser.parse_args()
     files = {path.name: path for path in options.results.rglob("[0-9]*-*")}
     runs: dict[tuple[int, str], list[Record]] = defaultdict(list)
@@ -196,6 +200,8 @@ def main() -> None:
             print(f"  TROUBLE {trouble}")
         for role in ("validator", "client") if options.tables else ():
             print_table(role, parts)
+        if options.tail and summary.get("p99_ms") is not None:
+            print_tail(parts, saved, summary["p99_ms"])
         if options.phases:
             print_phases(parts)
     print()

@@ -12,17 +12,18 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import usage
 from client import Client
-from plan import Run, in_turn, items, schedule, sleep_until
+from plan import Case, Run, in_turn, items, schedule, sleep_until
 from validator import Validator
 
 HTTP_PORT_OFFSET = 2
-LOG_CHARACTERS_MAX = 1500
+LOG_CHARACTERS_MAX = 30_000
 
 
 @dataclass(frozen=True)
@@ -44,7 +45,7 @@ class Machine:
         command = (str(run.binary), "testnet", "--hosts", str(hosts), "--accounts", str(case.accounts))
         command += ("--account-keys", str(case.keys)) if case.keys else ()
         command += ("--prune-after-seconds", str(case.prune)) if case.prune else ()
-        command += tuple(items(case.testnet))
+        command += tuple(self.with_weather(case))
         if command not in written:
             hosts.write_text(
                 "".join(f"{socket.gethostbyname(host)}:{self.port}\n" for host in self.validators)
@@ -53,10 +54,27 @@ class Machine:
             subprocess.run([*command, "--dir", written[command]], check=True, stdout=subprocess.DEVNULL)
         return written[command]
 
+    def with_weather(self, case: Case) -> list[str]:
+        """The case's options for `testnet`, with a map that has its loss and its added delay."""
+        options = items(case.testnet)
+        if not case.loss_percent and not case.added_ms:
+            return options
+        round_trips = [[0] * self.regions] * self.regions
+        for given in [option for option in options if option.startswith("--wan=")]:
+            round_trips = tomllib.loads(Path(given.removeprefix("--wan=")).read_text())["round_trip_ms"]
+            options.remove(given)
+        rows = [
+            [ms + case.added_ms * (a != b) for b, ms in enumerate(row)] for a, row in enumerate(round_trips)
+        ]
+        text = f"regions = {[str(n) for n in range(len(rows))]}\nround_trip_ms = {rows}\n"
+        wan = self.work / f"wan-{case.loss_percent}-{case.added_ms}.toml"
+        wan.write_text(f"{text}loss_percent = {case.loss_percent}\n")
+        return [*options, f"--wan={wan}"]
+
     def begin(self, run: Run, net: Path) -> Validator | Client:
         if self.me in self.validators:
             http_address = f"{self.me}:{self.port + HTTP_PORT_OFFSET}"
-            return Validator(run, net, self.validators.index(self.me), self.regions, http_address)
+            return Validator(run, net, self.validators, self.me, self.regions, http_address)
         members = range(self.clients.index(self.me), len(self.validators), len(self.clients))
         honest = [member for member in members if not run.case.lies(member)]
         return Client(run, net, honest, self.results / f"{run.start}-{self.me}.saved.xz")
@@ -86,9 +104,14 @@ class Machine:
             sleep_until(run.end if role == "validator" else 0)
         finally:
             part.stop()
-        result["log"] = part.log.read_text()[-LOG_CHARACTERS_MAX:]
+        lines = part.log.read_text().splitlines(keepends=True)
+        result["log"] = "".join(line for line in lines if not is_routine(line))[-LOG_CHARACTERS_MAX:]
         shutil.rmtree(net)
         return result
+
+
+def is_routine(line: str) -> bool:
+    return '"target":"access"' in line or '"message":"link up"' in line
 
 
 def arguments() -> argparse.ArgumentParser:

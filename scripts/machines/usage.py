@@ -3,8 +3,10 @@
 import os
 import re
 import subprocess
+import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,12 +22,20 @@ NETWORK_COUNTERS = {
 }
 
 
-def counters(pid: int) -> Figures:
-    """All that only grows. The name of a thread's counter ends in `#` and the thread's id."""
+def cores() -> Figures:
     ticks = Path("/proc/stat").read_text().split()[1:9]
     user, nice, system, idle, on_disk, interrupts, deferred, stolen = (int(n) / TICKS for n in ticks)
     found = {"cores machine": user + nice + system + interrupts + deferred, "cores stolen": stolen}
-    found |= {"cores kernel": system + interrupts + deferred, "cores idle": idle, "cores iowait": on_disk}
+    return found | {
+        "cores kernel": system + interrupts + deferred,
+        "cores idle": idle,
+        "cores iowait": on_disk,
+    }
+
+
+def counters(pid: int) -> Figures:
+    """All that only grows. The name of a thread's counter ends in `#` and the thread's id."""
+    found = cores()
     found["page faults"] = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[7])
     tables = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     for names, values in zip(tables[::2], tables[1::2], strict=True):
@@ -56,6 +66,28 @@ def rates(before: Figures, after: Figures, seconds: float) -> Figures:
     for name, value in after.items():
         growth[name.partition("#")[0]] += (value - before.get(name, 0)) / seconds
     return dict(growth)
+
+
+def record_seconds(sample: Callable[[], Figures], first: int, until: int) -> dict[int, Figures]:
+    """Returns a table that a thread fills with each second's growth. It has gaps where `sample` fails."""
+    seconds: dict[int, Figures] = {}
+
+    def record() -> None:
+        before, since = None, 0.0
+        for moment in range(first, until + 1):
+            time.sleep(max(0.0, moment - time.time()))
+            try:
+                after, now = sample(), time.time()
+            except OSError:
+                before = None
+                continue
+            if before is not None:
+                growth = rates(before, after, now - since).items()
+                seconds[moment - first - 1] = {name: round(rate, 4) for name, rate in growth if rate > 0}
+            before, since = after, now
+
+    threading.Thread(target=record, daemon=True).start()
+    return seconds
 
 
 def memory_mb(pid: int, field: str) -> int:

@@ -10,21 +10,46 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import roughness
 import usage
 from plan import Run, items, sleep_until
 
 # All machines ask who leads at this time before a fault, so that none sees its effects.
 LOOK_AHEAD_SECONDS = 0.5
 STUTTER_STOPPED_SECONDS, STUTTER_RUNNING_SECONDS = 0.02, 0.04
+STALL_SECONDS = 3
+# The counters that are recorded for every second.
+EACH_SECOND = (
+    "cores",
+    "stage_seconds_sum",
+    "stage_seconds_count",
+    "view_change",
+    "proposals",
+    "narrow",
+    "batches_fetched",
+    "parcels_missed",
+    "limited",
+    "sent_bytes",
+    "received_bytes",
+    "wasted",
+    "network Udp:Rcvbuf",
+)
 READY_POLL_SECONDS = 0.2
 
 
 class Validator:
-    def __init__(self, run: Run, net: Path, number: int, regions: int, http_address: str) -> None:
+    def __init__(
+        self, run: Run, net: Path, hosts: list[str], me: str, regions: int, http_address: str
+    ) -> None:
+        number = hosts.index(me)
         self.run, self.number, self.regions, self.http_address = run, number, regions, http_address
         self.folder = net / f"validator-{number}"
         self.log = net / "log"
         self.process = self.start(run.case.env)
+        self.thief = roughness.Thief(lambda sent: self.process.send_signal(sent), number, run.seed)
+        roughness.set_line(number, bool(run.case.rough))
+        if run.case.rough:
+            self.thief.begin(roughness.share_of(number, len(hosts), run.seed), run.start, run.measuring_until)
 
     def start(self, variables: str) -> subprocess.Popen[bytes]:
         case, command = self.run.case, [str(self.run.binary), "node"]
@@ -56,7 +81,12 @@ class Validator:
         growing = {
             name: value for name, value in self.metrics().items() if "_total" in name or "stage_" in name
         }
-        return usage.counters(self.process.pid) | growing
+        counters = usage.counters(self.process.pid) | growing
+        counters["cores stolen"] += self.thief.stolen_seconds * roughness.CORES
+        return counters
+
+    def sample(self) -> usage.Figures:
+        return {name: value for name, value in self.counters().items() if name.startswith(EACH_SECOND)}
 
     def is_among(self, listed: str) -> bool:
         leader = self.metrics()["leader"]
@@ -71,6 +101,7 @@ class Validator:
         """In a run with a fault, the figures start with the fault."""
         run, case, pid = self.run, self.run.case, self.process.pid
         result["ready_after_s"] = self.await_ready(run.sending_from)
+        result["seconds"] = usage.record_seconds(self.sample, run.sending_from, run.measuring_until)
         if case.profile:
             sleep_until(run.measuring_from - usage.PROFILE_SECONDS)
             if self.is_among(case.profile):
@@ -95,6 +126,12 @@ class Validator:
         fault = self.run.case.fault
         if fault == "freeze":
             self.process.send_signal(signal.SIGSTOP)
+        elif fault == "stall":
+            self.process.send_signal(signal.SIGSTOP)
+            time.sleep(STALL_SECONDS)
+            self.process.send_signal(signal.SIGCONT)
+        elif fault == "rob":
+            self.thief.begin(roughness.WORST_SHARE, time.time(), self.run.measuring_until)
         elif fault == "stutter":
             while time.time() < self.run.measuring_until:
                 self.process.send_signal(signal.SIGSTOP)
