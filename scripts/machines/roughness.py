@@ -11,7 +11,8 @@ import threading
 import time
 from collections.abc import Callable
 
-WORST_SHARE = 0.5
+WORST_SHARE = 0.45
+NEXT_SHARE = 0.2
 PAUSE_MAX_SECONDS = 0.032
 # A stopped process is reported as so many stolen cores.
 CORES = 8
@@ -21,7 +22,7 @@ def share_of(number: int, validators: int, seed: int) -> float:
     """The part of its time that this validator loses."""
     dice = random.Random(seed)
     tenth = -(-validators // 10)
-    shares = [WORST_SHARE] * tenth + [WORST_SHARE / 2] * tenth
+    shares = [WORST_SHARE] * tenth + [NEXT_SHARE] * tenth
     shares += dice.choices([0.03, 0.06, 0.1, 0.15], k=validators - len(shares))
     dice.shuffle(shares)
     return shares[number]
@@ -31,7 +32,7 @@ def set_line(number: int, is_rough: bool, part: float = 1.0) -> None:
     """Does nothing outside small_night.sh, which has made the classes."""
     if mbit := os.environ.get("ROUGH_LINE_MBIT" if is_rough else "LINE_MBIT"):
         shape = f"classid 1:{number + 1} htb rate {float(mbit) * part:.1f}mbit burst 64k quantum 1514"
-        changes = "".join(f"class change dev {device} parent 1: {shape}\n" for device in ("lo", "down"))
+        changes = "".join(f"class change dev {device} parent 1: {shape}\n" for device in ("lo", "downlinks"))
         subprocess.run(["tc", "-batch", "-"], input=changes, text=True, check=True)
 
 
@@ -48,8 +49,8 @@ class Thief:
         time.sleep(max(0.0, since - time.time()))
         while (began := time.time()) < until:
             now_share = share * self.dice.choice([0.5, 1.5])
-            if share >= WORST_SHARE / 2:
-                set_line(self.number, is_rough=True, part=1 - now_share)
+            if share >= NEXT_SHARE:
+                set_line(self.number, is_rough=True, part=1 - now_share / 2)
             # A host that takes little takes it in short pauses.
             longest = PAUSE_MAX_SECONDS * min(1.0, 2 * now_share)
             while time.time() < began + 1:

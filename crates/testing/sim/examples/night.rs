@@ -13,8 +13,7 @@ use switchyard_types::link::Lane;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const HEADING: &str =
-    "trouble                   seed  until s   p50   p99   max  served %  bytes each  views  leader  panel";
+const HEADING: &str = "trouble                   seed  until s   p50   p99   max  served %  bytes each  line %  fetched  narrow %  views  leader  panel";
 
 #[derive(Parser)]
 struct Args {
@@ -28,6 +27,9 @@ struct Args {
     /// The busy members' transfers a second.
     #[arg(long, default_value_t = 20_000)]
     rate: u64,
+    /// Narrows the lines and robs the machines, as real hosts do. Judge any change on several seeds of this.
+    #[arg(long)]
+    rough: bool,
     /// Makes the leader one of the liars.
     #[arg(long)]
     leader: bool,
@@ -93,7 +95,11 @@ fn run(args: &Args, trouble: &str, seed: u64) {
         wan["round_trip_ms"].clone().try_into().expect("the map has round trips");
     let (regions, map) = (round_trips.len(), Some(Map::new(round_trips)));
     let setup = Setup { seed, map, ..Setup::new(protocol(&args.protocol).name, args.validators) };
-    let (mut night, mut until) = (Night::begin(setup, args.rate), 0.0);
+    let begin = if args.rough { Night::begin_rough } else { Night::begin };
+    let (mut night, mut until) = (begin(setup, args.rate), 0.0);
+    if args.rough {
+        println!("seed {seed} robs {:?} the most, and {:?} are busy", night.robbed, night.homes);
+    }
     strike(args, &mut night, trouble, regions);
     for &seconds in &args.rows {
         until += seconds;
@@ -104,9 +110,12 @@ fn run(args: &Args, trouble: &str, seed: u64) {
         let panel =
             night.cluster.status(leader).and_then(|status| status.panel).map_or(0, |panel| panel.len());
         println!(
-            "{trouble:<25} {seed:>4} {until:>8.1} {p50:>5} {p99:>5} {max:>5} {:>9} {:>11} {:>6} {leader:>6}{} {panel:>6}  {}",
+            "{trouble:<25} {seed:>4} {until:>8.1} {p50:>5} {p99:>5} {max:>5} {:>9} {:>11} {:>7.0} {:>8.0} {:>9} {:>6} {leader:>6}{} {panel:>6}  {}",
             100 * busy.committed / busy.offered.max(1),
             figures.bytes_per_transfer(&Lane::ALL),
+            100.0 * figures.usage.line_time.as_secs_f64() / seconds / args.validators as f64,
+            figures.batches_fetched as f64 / seconds,
+            figures.narrow_percent,
             figures.view_changes,
             if night.cluster.honest().contains(&leader) { ' ' } else { '!' },
             figures.causes(),

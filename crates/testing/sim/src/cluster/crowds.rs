@@ -80,6 +80,8 @@ pub struct Tally {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     pub processor_time: Duration,
+    /// Of the uplinks.
+    pub line_time: Duration,
     /// Of frames that were sent, without the packets' headers.
     pub bytes_by_lane: [u64; Lane::ALL.len()],
     /// For want of room in the queue to their peer.
@@ -92,6 +94,10 @@ pub struct Figures {
     pub usage: Usage,
     /// As the median validator has counted them.
     pub view_changes: u64,
+    /// By all honest validators together.
+    pub batches_fetched: u64,
+    /// Their narrow quorums, for each hundred proposals.
+    pub narrow_percent: u64,
     /// The most that one honest machine has sent.
     pub busiest_bytes: u64,
     /// How long each large batch took to reach a quorum of honest validators, in order.
@@ -247,7 +253,14 @@ impl Cluster {
             means.retain(|_, mean| *mean > 0.0);
             means
         };
+        let sum = |count: fn(&Counters) -> u64| -> u64 {
+            let growth = |(machine, now)| count(now).saturating_sub(counted.get(machine).map_or(0, count));
+            counters.iter().map(growth).sum()
+        };
+        let proposals = sum(|its| its.proposals_made) * counters.len() as u64;
         Figures {
+            batches_fetched: sum(|its| its.batches_fetched),
+            narrow_percent: (100 * sum(|its| its.narrow_quorums) / proposals.max(1)).min(100),
             busiest_bytes,
             spreads,
             span,

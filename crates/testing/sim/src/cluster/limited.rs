@@ -99,6 +99,13 @@ impl Cluster {
         self.await_processor(machine);
     }
 
+    /// Stops both directions of the machine's line for the `pause`.
+    pub(super) fn stall_line(&mut self, machine: MachineId, pause: Duration) {
+        let now = self.now() - Time(0);
+        self.limited(machine).uplink.stall(now, pause);
+        self.downlinks[machine].stall(now, pause);
+    }
+
     fn work(&mut self, machine: MachineId, thread: Thread, cost: Duration, job: Job) {
         let (now, cores) = (self.now(), self.hardware(machine).cores);
         self.usage.processor_time += cost;
@@ -145,11 +152,12 @@ impl Cluster {
     }
 
     pub(super) fn run_uplink(&mut self, machine: MachineId) {
-        let (now, Hardware { uplink_mbit, costs, .. }) = (self.now(), self.hardware(machine));
+        let (now, hardware @ Hardware { costs, .. }) = (self.now(), self.hardware(machine));
         let limited = self.machines[machine].process.as_mut().and_then(|process| process.limited.as_mut());
         let Some(limited) = limited.filter(|its| its.uplink_due == Some(now)) else { return };
         let mut departures = Vec::new();
-        let next = limited.uplink.flush(now - Time(0), uplink_mbit, &mut self.downlinks, &mut departures);
+        let next = limited.uplink.flush(now - Time(0), &hardware, &mut self.downlinks, &mut departures);
+        self.usage.line_time += mem::take(&mut limited.uplink.used);
         limited.uplink_due = next.map(|next| Time(0) + next);
         if let Some(due) = limited.uplink_due {
             self.schedule(machine, due, Job::Uplink);

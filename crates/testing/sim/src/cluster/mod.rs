@@ -147,10 +147,10 @@ enum Event {
     },
     Clients,
     Crowd(CrowdId),
-    /// The thread loses its core, if the theft that `began` then goes on.
+    /// The thread loses its core, or with none the line stops, if the theft that `began` then goes on.
     Theft {
         machine: MachineId,
-        thread: Thread,
+        thread: Option<Thread>,
         began: Time,
     },
 }

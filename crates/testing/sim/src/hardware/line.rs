@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use switchyard_types::link::{Delivery, Lane, PIECE_FRAME_BYTES, UNRELIABLE_WAIT_MAX};
 
-use crate::MachineId;
+use crate::{Hardware, MachineId};
 
 const PACKET_BYTES: usize = PIECE_FRAME_BYTES;
 /// The headers of Ethernet, IP and UDP, and the transport's envelope.
@@ -37,6 +37,8 @@ pub struct Uplink<T> {
     me: MachineId,
     share_bytes: usize,
     free: Duration,
+    /// How long it has been sending, since this was last taken.
+    pub used: Duration,
     links: Vec<Link<T>>,
     /// The peers that have such frames waiting, in turn.
     urgent: VecDeque<MachineId>,
@@ -77,6 +79,10 @@ impl Downlink {
         Self { mbit, free: Duration::ZERO, unread_bytes: vec![0; machines] }
     }
 
+    pub fn stall(&mut self, now: Duration, pause: Duration) {
+        self.free = self.free.max(now) + pause;
+    }
+
     fn has_room(&self, now: Duration, from: MachineId) -> bool {
         self.free < now + ROUTER_QUEUE && self.unread_bytes[from] < SOCKET_BYTES
     }
@@ -86,7 +92,7 @@ impl<T> Uplink<T> {
     pub fn new(me: MachineId, machines: usize, share_bytes: usize) -> Self {
         let (links, [urgent, heavy]) =
             ((0..machines).map(|_| Link::new()).collect(), [const { VecDeque::new() }; 2]);
-        Self { me, share_bytes, free: Duration::ZERO, links, urgent, heavy }
+        Self { me, share_bytes, free: Duration::ZERO, used: Duration::ZERO, links, urgent, heavy }
     }
 
     /// Says whether the peer's share had room for the frame.
@@ -113,6 +119,10 @@ impl<T> Uplink<T> {
         true
     }
 
+    pub fn stall(&mut self, now: Duration, pause: Duration) {
+        self.free = self.free.max(now) + pause;
+    }
+
     /// Loses all that waits for a link that has gone down.
     pub fn reset(&mut self, to: MachineId) {
         self.links[to] = Link::new();
@@ -122,7 +132,7 @@ impl<T> Uplink<T> {
     pub fn flush(
         &mut self,
         now: Duration,
-        mbit: f64,
+        &Hardware { uplink_mbit: mbit, urgent_weight, .. }: &Hardware,
         downlinks: &mut [Downlink],
         departures: &mut Vec<Departure<T>>,
     ) -> Option<Duration> {
@@ -147,9 +157,10 @@ impl<T> Uplink<T> {
             }
 
             let (start, packets) = (self.free.max(now), bytes.div_ceil(PACKET_BYTES));
-            let time_at = |mbit| {
-                Duration::from_secs_f64((bytes + packets * PACKET_OVERHEAD_BYTES) as f64 * 8e-6 / mbit)
-            };
+            let weight = if is_urgent { urgent_weight } else { 1.0 };
+            let megabits = (bytes + packets * PACKET_OVERHEAD_BYTES) as f64 * 8e-6 * weight;
+            let time_at = |mbit: f64| Duration::from_secs_f64(megabits / mbit);
+            self.used += time_at(mbit);
             self.free = start + time_at(mbit);
             downlink.free = downlink.free.max(start) + time_at(downlink.mbit);
             let through = self.free.max(downlink.free);
@@ -240,7 +251,7 @@ mod tests {
             uplink.queue(Duration::ZERO, PEER, lane, packets * PACKET_BYTES, lane);
         }
         while let Some(now) = next {
-            next = uplink.flush(now, up, &mut downlinks, &mut departures);
+            next = uplink.flush(now, &Hardware::new(1.0, up), &mut downlinks, &mut departures);
         }
         departures.iter().map(|its| (its.frame, (its.through.as_secs_f64() * 1e3).round() as u64)).collect()
     }
@@ -264,7 +275,7 @@ mod tests {
     fn a_sample_finds_each_byte_unsent_flying_or_delivered() {
         let (mut uplink, mut downlinks) = (Uplink::new(0, 2, 1 << 20), vec![Downlink::new(MBIT, 2); 2]);
         uplink.queue(Duration::ZERO, PEER, Lane::Batches, 3 * TURN_BYTES, ());
-        uplink.flush(Duration::ZERO, MBIT, &mut downlinks, &mut Vec::new());
+        uplink.flush(Duration::ZERO, &Hardware::new(1.0, MBIT), &mut downlinks, &mut Vec::new());
         let mut sample = |millis| {
             let its = uplink.sample(Duration::from_millis(millis), 1, &downlinks[1]);
             (

@@ -15,13 +15,15 @@ pub struct Hardware {
     /// Of the line to the other validators. Clients do not use it.
     pub uplink_mbit: f64,
     pub downlink_mbit: f64,
+    /// The part of their time that votes and signals take on a line. One that is narrowed with the load would overrate them.
+    pub urgent_weight: f64,
     pub costs: Costs,
 }
 
 impl Hardware {
     pub fn new(cores: f64, mbit: f64) -> Self {
         assert!(cores > 0.0 && mbit > 0.0, "a machine needs a processor and a line");
-        Self { cores, uplink_mbit: mbit, downlink_mbit: mbit, costs: Costs::default() }
+        Self { cores, uplink_mbit: mbit, downlink_mbit: mbit, urgent_weight: 1.0, costs: Costs::default() }
     }
 }
 
