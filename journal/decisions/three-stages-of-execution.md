@@ -80,5 +80,6 @@ a hold and its accept each write one more cell of 96 bytes, whose leaf must be h
 - A large proposal wakes two more threads. With one validator and blocks of 200, its wait for execution rose from 2.5 to 3.4 ms. So a proposal of up to 48 KiB that finds the stages idle stays on one thread.
   A lone validator at 105,000 a second, whose blocks hold only 145, therefore still has an executor of 0.48 cores, against 0.60 before. It hands over more as it falls behind.
 - A proved read may wait about a millisecond for a tree, and keeps the executor waiting meanwhile.
-- Up to six proposals are under way in decoded form, at about 2 KB for each submission.
+- Up to six proposals are under way in decoded form, at about 2 KB for each submission. At first only their number was bounded, so a laggard with the largest proposals could hold 400 MB by our estimate.
+  Now their batches may come to 3 MiB, which is one and a half of the largest. Proposals of over 1.5 MiB therefore pass the stages one at a time, as they did in release 0.8.0.
 - Names are still fetched from the disk by the executor, since a commit changes which pages must be searched. A submission with a name still allocates.

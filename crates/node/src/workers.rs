@@ -3,6 +3,7 @@
 //! Their channels park a thread at once. One that spins and yields first costs a busy machine four turns a job.
 
 mod execution;
+mod room;
 
 use std::io;
 use std::sync::Arc;

@@ -45,6 +45,11 @@ fn genesis() -> Arc<Genesis> {
 
 /// Starts workers that are to remember an epoch on `disk`. The function waits for their next answer.
 fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> Letter + use<>) {
+    let (workers, _, answer) = start_with_reader(disk);
+    (workers, answer)
+}
+
+fn start_with_reader(disk: &MemoryDisk) -> (Workers, Reader, impl FnMut() -> Letter + use<>) {
     let (genesis, disks) = (genesis(), Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()));
     let accounts = || genesis.account(AccountId(0)).into_iter();
     let Replica { executor, writer, reader, chores, recovered } =
@@ -57,7 +62,7 @@ fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> Letter +
     let listen = Listen { peer: address, api: address, http: address };
     let monitor =
         Monitor::new(&Config::new(ValidatorId(0), "genesis.json".into(), Vec::new(), listen), &genesis);
-    let storage = Storage { executor, writer, reader, chores, memory };
+    let storage = Storage { executor, writer, reader: reader.clone(), chores, memory };
     let workers = Workers::start(&genesis, 1, storage, mailbox.clone(), monitor.into()).unwrap();
     workers.remember(recovered.epochs);
     let mut letters = Vec::new();
@@ -68,7 +73,7 @@ fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> Letter +
         }
         letters.remove(0)
     };
-    (workers, answer)
+    (workers, reader, answer)
 }
 
 /// Has the workers write what a vote would wait for, and returns their first answer.
@@ -166,6 +171,42 @@ fn small_and_large_proposals_and_their_commits_pass_the_stages_in_order() {
         assert_eq!(step.execution.fates, [Fate::Included]);
         assert!(matches!(answer(), Letter::Input(Input::Executed(its)) if its == step.execution));
     }
+}
+
+#[test]
+fn a_backlog_of_large_proposals_is_decoded_only_as_far_as_there_is_room() {
+    let (genesis, (workers, reader, mut answer)) = (genesis(), start_with_reader(&MemoryDisk::new()));
+    let epoch = EpochChain::new(&genesis).current().clone();
+    let (key, mut parent) = (KEYS.key(TestKey::Account(AccountId(0))), epoch.origin());
+    let batch = |id: [u8; 2]| {
+        let transfer =
+            Transfer { from: AccountId(0), to: AccountId(0), amount: 1, reference: "a reference".into() };
+        let (id, terms) = (SubmissionId::new(genesis.time, &id.repeat(5).try_into().unwrap()), epoch.config.terms());
+        let content = Content { id, terms, name: None, action: Action::Transfers(vec![transfer; 2000]) };
+        Batch::of(&[Submission::sign(&genesis.id(), &key, content)]).unwrap()
+    };
+    let count = (room::ROOM_BYTES * 2 / 5 / batch([0; 2]).bytes().len()) as u8;
+    let (stalled, mut bytes) = (reader.ledger().write(), 0);
+    for number in 0..6 {
+        let batches = Vec::from_iter((0..count).map(|place| batch([number, place])));
+        let proposal = Proposal::new(ProposalContent {
+            parent: parent.id,
+            sequence: parent.sequence.next(),
+            round: Round(0),
+            proposer: ValidatorId(0),
+            time: genesis.time,
+            memo: Vec::new(),
+            batches: batches.iter().map(|its| BatchRef { id: its.id(), source: ValidatorId(0) }).collect(),
+        });
+        (parent, bytes) = (proposal.anchor(), proposal.batch_bytes());
+        workers.run(LedgerJob::Execute { proposal, batches });
+    }
+    while !workers.ledger.room.occupancy().is_awaited {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert_eq!(workers.ledger.room.occupancy().bytes, 2 * bytes);
+    drop(stalled);
+    (0..6).for_each(|_| assert!(matches!(answer(), Letter::Input(Input::Executed(_)))));
 }
 
 #[test]

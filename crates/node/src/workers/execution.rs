@@ -7,19 +7,18 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
-use std::sync::mpsc::{Sender, sync_channel};
+use std::sync::mpsc::Sender;
 use std::time::Instant;
 
 use switchyard_engine::{Input, LedgerJob};
 use switchyard_replica::{Decided, DownloadInput, Executor, Memory, PreparedJob, Preparer, Reader};
 
+use super::room::{Lease, Room};
 use super::{Job, Worker};
 use crate::monitor::Stage;
 
 /// That is about a millisecond of work.
 const SMALL_BYTES_MAX: usize = 48 << 10;
-/// So many proposals may wait between two stages. They are several times as large there as their batches.
-const WAITING_MAX: usize = 2;
 
 /// How many jobs have begun a part of the way, and not ended it.
 #[derive(Clone, Default)]
@@ -43,8 +42,10 @@ pub struct Pipeline {
     preparer: Sender<Job<LedgerJob>>,
     unprepared: Backlog,
     unanswered: Backlog,
-    /// Each job says whether it is a proposal from the preparer. The hasher gets just those.
-    executor: Sender<(Job<PreparedJob>, bool)>,
+    /// A proposal from the preparer comes with its lease. The hasher gets just those.
+    executor: Sender<(Job<PreparedJob>, Option<Lease>)>,
+    #[cfg(test)]
+    pub(super) room: Arc<Room>,
 }
 
 impl Pipeline {
@@ -57,30 +58,27 @@ impl Pipeline {
         chores: Sender<DownloadInput>,
     ) -> io::Result<Self> {
         let (unprepared, unanswered) = (Backlog::default(), Backlog::default());
-        let ((to_hasher, decided), backlog) = (sync_channel(WAITING_MAX), unanswered.clone());
-        worker.start_thread("hasher", move |worker| {
+        let backlog = unanswered.clone();
+        let to_hasher = worker.spawn("hasher", move |worker, decided| {
             let mut allocations = worker.monitor.allocations("hasher");
-            for job in decided {
+            for (job, lease) in decided {
                 finish(worker, job, &backlog);
+                drop::<Lease>(lease);
                 allocations.publish();
             }
             Ok(())
         })?;
 
-        // The engine's thread must never wait, so the executor's queue has no limit. The preparer takes a place in it.
-        let ((take_place, places), backlog) = (sync_channel(WAITING_MAX), unanswered.clone());
+        let backlog = unanswered.clone();
         let to_executor = worker.spawn("executor", move |worker, jobs| {
             let mut allocations = worker.monitor.allocations("executor");
-            for ((asked, job), is_prepared) in jobs {
-                if is_prepared {
-                    places.recv().ok();
-                }
+            for ((asked, job), lease) in jobs {
                 if let Some(decided) = executor.decide(job) {
                     // A seal follows its execution, and then waits for a write. So none leaves before these are remembered.
                     memory.note_accounts(reader.ledger().read().accounts_executed());
-                    match is_prepared {
-                        true => _ = to_hasher.send((asked, decided)),
-                        false => finish(worker, (asked, decided), &backlog),
+                    match lease {
+                        Some(lease) => _ = to_hasher.send(((asked, decided), lease)),
+                        None => finish(worker, (asked, decided), &backlog),
                     }
                 }
                 allocations.publish();
@@ -90,19 +88,24 @@ impl Pipeline {
             Ok(())
         })?;
 
-        let (next, backlog) = (to_executor.clone(), unprepared.clone());
+        // The engine's thread must never wait, so the queues have no limit. The preparer waits for room before it decodes.
+        let room = Arc::new(Room::default());
+        let (next, backlog, lessor) = (to_executor.clone(), unprepared.clone(), room.clone());
         let preparer = worker.spawn("preparer", move |worker, jobs| {
             let (mut preparer, mut allocations) =
                 (Preparer::lasting(), worker.monitor.allocations("preparer"));
             for (asked, job) in jobs {
-                let is_proposal = matches!(job, LedgerJob::Execute { .. }) && take_place.send(()).is_ok();
-                next.send(((asked, PreparedJob::new(job, &mut preparer)), is_proposal)).ok();
+                let lease = match &job {
+                    LedgerJob::Execute { proposal, .. } => Some(lessor.lease(proposal.batch_bytes())),
+                    LedgerJob::Commit(_) => None,
+                };
+                next.send(((asked, PreparedJob::new(job, &mut preparer)), lease)).ok();
                 backlog.end();
                 allocations.publish();
             }
             Ok(())
         })?;
-        Ok(Self { preparer, unprepared, unanswered, executor: to_executor })
+        Ok(Self { preparer, unprepared, unanswered, executor: to_executor, #[cfg(test)] room })
     }
 
     pub fn run(&self, job: LedgerJob) {
@@ -112,7 +115,7 @@ impl Pipeline {
             self.unanswered.begin();
         }
         if is_direct {
-            self.executor.send(((Instant::now(), job.into()), false)).ok();
+            self.executor.send(((Instant::now(), job.into()), None)).ok();
         } else {
             self.unprepared.begin();
             self.preparer.send((Instant::now(), job)).ok();
