@@ -181,7 +181,8 @@ fn a_backlog_of_large_proposals_is_decoded_only_as_far_as_there_is_room() {
     let batch = |id: [u8; 2]| {
         let transfer =
             Transfer { from: AccountId(0), to: AccountId(0), amount: 1, reference: "a reference".into() };
-        let (id, terms) = (SubmissionId::new(genesis.time, &id.repeat(5).try_into().unwrap()), epoch.config.terms());
+        let (id, terms) =
+            (SubmissionId::new(genesis.time, &id.repeat(5).try_into().unwrap()), epoch.config.terms());
         let content = Content { id, terms, name: None, action: Action::Transfers(vec![transfer; 2000]) };
         Batch::of(&[Submission::sign(&genesis.id(), &key, content)]).unwrap()
     };

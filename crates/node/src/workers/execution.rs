@@ -105,7 +105,14 @@ impl Pipeline {
             }
             Ok(())
         })?;
-        Ok(Self { preparer, unprepared, unanswered, executor: to_executor, #[cfg(test)] room })
+        Ok(Self {
+            preparer,
+            unprepared,
+            unanswered,
+            executor: to_executor,
+            #[cfg(test)]
+            room,
+        })
     }
 
     pub fn run(&self, job: LedgerJob) {
