@@ -13,9 +13,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use parking_lot::{Condvar, Mutex};
-use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
+use pyo3::{IntoPyObjectExt, intern};
 use tokio::runtime::Runtime;
 
 use crate::Object;
@@ -92,17 +92,18 @@ impl Call {
         Ok(())
     }
 
-    /// Once it has a result, `token` comes out of the mailbox. If this returns true, the loop must soon [flush](Mailbox::flush) that.
-    fn start(&self, mailbox: &Mailbox, token: Py<PyAny>) -> PyResult<bool> {
+    /// Once it has a result, the mailbox completes the future `ended`.
+    fn start(&self, mailbox: &Mailbox, ended: Py<PyAny>) -> PyResult<()> {
         let (runtime, post) = (runtime()?, mailbox.post.clone());
-        let task = self.task(move || post.deliver(token))?.boxed();
+        let task = self.task(move || post.deliver([ended]))?.boxed();
         let mut starts = mailbox.starts.lock();
         starts.push(task);
-        let is_first = starts.len() == 1;
-        if starts.len() >= STARTS_MAX {
-            spawn_all(runtime, std::mem::take(&mut starts));
+        match starts.len() {
+            1 => mailbox.post.ring(),
+            STARTS_MAX.. => spawn_all(runtime, std::mem::take(&mut starts)),
+            _ => {}
         }
-        Ok(is_first)
+        Ok(())
     }
 
     fn cancel(&self) {
@@ -135,6 +136,9 @@ pub fn panicking_call() -> Call {
 }
 
 /// Tells one event loop which of its calls have ended. All that end before the loop looks share one wake-up.
+///
+/// A signal handler may raise between any two steps of Python code. So only the socket says that there is work, and it stays
+/// readable until [`Mailbox::serve`] has taken that.
 #[pyclass(frozen, module = "switchyard._native")]
 pub struct Mailbox {
     post: Arc<Post>,
@@ -143,20 +147,25 @@ pub struct Mailbox {
 }
 
 struct Post {
-    tokens: Mutex<Vec<Py<PyAny>>>,
+    ended: Mutex<Vec<Py<PyAny>>>,
     sender: UnixStream,
     receiver: UnixStream,
 }
 
 impl Post {
-    fn deliver(&self, token: Py<PyAny>) {
-        let mut tokens = self.tokens.lock();
-        tokens.push(token);
-        if tokens.len() == 1 {
-            drop(tokens);
-            // The write fails only if the socket is full, and then the loop wakes anyway.
-            (&self.sender).write_all(&[0]).ok();
+    fn deliver(&self, futures: impl IntoIterator<Item = Py<PyAny>>) {
+        let mut ended = self.ended.lock();
+        let was_empty = ended.is_empty();
+        ended.extend(futures);
+        drop(ended);
+        if was_empty {
+            self.ring();
         }
+    }
+
+    fn ring(&self) {
+        // The write fails only if the socket is full, and then the loop wakes anyway.
+        (&self.sender).write_all(&[0]).ok();
     }
 }
 
@@ -168,26 +177,34 @@ impl Mailbox {
         sender.set_nonblocking(true)?;
         receiver.set_nonblocking(true)?;
         Ok(Self {
-            post: Arc::new(Post { tokens: Mutex::default(), sender, receiver }),
+            post: Arc::new(Post { ended: Mutex::default(), sender, receiver }),
             starts: Mutex::default(),
         })
     }
 
-    /// Starts the calls that wait for it.
-    fn flush(&self) -> PyResult<()> {
-        runtime().map(|runtime| spawn_all(runtime, std::mem::take(&mut self.starts.lock())))
-    }
-
-    /// It is readable whenever tokens wait.
+    /// It is readable whenever there is something to serve.
     fn fileno(&self) -> RawFd {
         self.post.receiver.as_raw_fd()
     }
 
-    fn take(&self) -> PyResult<Vec<Py<PyAny>>> {
+    /// Starts the calls that wait, and completes the futures of those that have ended.
+    fn serve(&self, py: Python) -> PyResult<()> {
         // A forked process shares the socket, and must not take its parent's wake-ups.
-        runtime()?;
-        // Reading first means that a token which comes in between leaves a spare wake-up, and never lacks one.
+        let runtime = runtime()?;
+        // Reading first means that work which comes in between leaves a spare wake-up, and never lacks one.
         let _ = (&self.post.receiver).read(&mut [0; 64]);
-        Ok(std::mem::take(&mut self.post.tokens.lock()))
+        let starts = std::mem::take(&mut *self.starts.lock());
+        if !starts.is_empty() {
+            spawn_all(runtime, starts);
+        }
+        let ended = std::mem::take(&mut *self.post.ended.lock());
+        let mut ended = ended.into_iter();
+        let complete = |future: Py<PyAny>| {
+            if !future.call_method0(py, intern!(py, "done"))?.is_truthy(py)? {
+                future.call_method1(py, intern!(py, "set_result"), (py.None(),))?;
+            }
+            Ok(())
+        };
+        ended.try_for_each(complete).inspect_err(|_| self.post.deliver(ended))
     }
 }

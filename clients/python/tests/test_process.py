@@ -11,11 +11,23 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from textwrap import dedent
+from types import FrameType
+from typing import Any
 
 import pytest
 from networks import OPENING_BALANCE, pay
 
-from switchyard import AsyncClient, Client, Network, Payment, Refused, SecretKey, Transfer, Unanswered
+from switchyard import (
+    AsyncClient,
+    Client,
+    Network,
+    Payment,
+    Refused,
+    SecretKey,
+    Transfer,
+    Unanswered,
+    waiting,
+)
 from switchyard._native import panicking_call
 from switchyard.waiting import block_on, wait_for
 
@@ -170,6 +182,30 @@ def test_other_threads_run_during_a_call_and_control_c_ends_it(silent: Path, cal
         assert process.stdout.readline() == "waiting\n"
         process.send_signal(signal.SIGINT)
         assert process.communicate(timeout=60)[0] == "interrupted\n"
+
+
+@pytest.mark.parametrize("step", range(40))
+def test_a_signal_at_any_step_of_one_call_strands_no_other(network: Network, step: int) -> None:
+    steps = iter(range(step))
+
+    def interrupt(frame: FrameType, event: str, _: object) -> Any:
+        if frame.f_code.co_filename != waiting.__file__:
+            return None
+        if event == "line" and next(steps, None) is None:
+            raise InterruptedError
+        return interrupt
+
+    async def read() -> list[object]:
+        async with AsyncClient(network) as client:
+            calls = asyncio.gather(*(client.account(6) for _ in range(3)), return_exceptions=True)
+            before = sys.gettrace()
+            sys.settrace(interrupt)
+            try:
+                return list(await asyncio.wait_for(calls, 30))
+            finally:
+                sys.settrace(before)
+
+    assert sum(isinstance(result, Exception) for result in asyncio.run(read())) <= 1
 
 
 def test_the_interpreter_ends_cleanly_while_daemon_threads_are_in_calls(folder: Path) -> None:

@@ -28,9 +28,8 @@ async def wait_for(call: Call[T]) -> T:
     loop = asyncio.get_running_loop()
     ended: asyncio.Future[None] = loop.create_future()
     mailbox = _MAILBOXES.get(loop) or _open_mailbox(loop)
-    if call.start(mailbox, ended):
-        loop.call_soon(mailbox.flush)
     try:
+        call.start(mailbox, ended)
         await ended
     except BaseException:
         call.cancel()
@@ -40,15 +39,10 @@ async def wait_for(call: Call[T]) -> T:
 
 
 def _open_mailbox(loop: asyncio.AbstractEventLoop) -> Mailbox:
-    mailbox = _MAILBOXES[loop] = Mailbox()
-    loop.add_reader(mailbox.fileno(), _wake, mailbox)
+    mailbox = Mailbox()
+    loop.add_reader(mailbox.fileno(), mailbox.serve)
+    _MAILBOXES[loop] = mailbox
     return mailbox
-
-
-def _wake(mailbox: Mailbox) -> None:
-    for ended in mailbox.take():
-        if not ended.done():
-            ended.set_result(None)
 
 
 def blocking(begin: Callable[Concatenate[Engine, P], Call[T]]) -> Callable[Concatenate[_HasEngine, P], T]:
