@@ -1,7 +1,9 @@
 """A client machine's part in a run: `bench` sends the share of some members."""
 
 import lzma
+import re
 import subprocess
+import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -12,6 +14,7 @@ from plan import WARM_UP_SECONDS, Run, items, sleep_until
 # `bench` needs a running network, and then this long to connect and to sign ahead.
 PREPARATION_SECONDS = 12
 RETRY_SECONDS = 0.5
+STATUS_SECONDS = 3
 
 
 class Client:
@@ -56,6 +59,23 @@ class Client:
         if self.draft.exists() and (saved := self.draft.read_bytes()):
             self.saved.write_bytes(lzma.compress(saved, preset=4))
 
+    def command(self, *words: str) -> str:
+        command = [str(self.run.binary), *words, "--net", str(self.net)]
+        ran = subprocess.run(command, capture_output=True, text=True, timeout=self.run.case.seconds, check=False)
+        at = time.time() - self.run.measuring_from
+        return f"exit status {ran.returncode} at {at:.0f} s: {(ran.stdout + ran.stderr)[-300:]!r}"
+
+    def activate(self, result: dict[str, Any]) -> None:
+        result["command"] = "nothing, since some validators never became ready"
+        sleep_until(self.run.measuring_from + self.run.case.fault_at)
+        status = [str(self.run.binary), "status", "--net", str(self.net)]
+        while time.time() < self.run.measuring_until:
+            shown = subprocess.run(status, capture_output=True, text=True, check=False).stdout
+            if re.search(r"\b(\d+) of \1 are ready", shown):
+                result["command"] = self.command("upgrade", "now", f"--to={self.run.case.activate}")
+                return
+            time.sleep(STATUS_SECONDS)
+
     def measure(self, result: dict[str, Any]) -> None:
         pid, case = self.process.pid, self.run.case
         if "clients" in items(case.profile):
@@ -63,9 +83,9 @@ class Client:
             result["profile"] = usage.profile(pid, self.net)
         if case.command and self.is_first:
             sleep_until(self.run.measuring_from + case.command_at)
-            command = [str(self.run.binary), *items(case.command), "--net", str(self.net)]
-            ran = subprocess.run(command, capture_output=True, text=True, timeout=case.seconds, check=False)
-            result["command"] = f"exit status {ran.returncode}: {(ran.stdout + ran.stderr)[-300:]!r}"
+            result["command"] = self.command(*items(case.command))
+        if case.activate and self.is_first:
+            threading.Thread(target=self.activate, args=[result], daemon=True).start()
         sleep_until(self.run.measuring_from)
         began, before = time.time(), usage.counters(pid)
         # The sending threads end with the load.

@@ -9,7 +9,7 @@ from pathlib import Path
 WARM_UP_SECONDS = 5
 # Between two runs, for stopping the processes and removing their data.
 PAUSE_SECONDS = 4
-FAULTS = ("kill", "freeze", "stutter", "restart", "drain", "wipe")
+FAULTS = ("kill", "freeze", "stutter", "restart", "drain", "stop", "wipe", "retire")
 
 
 @dataclass(frozen=True)
@@ -36,9 +36,14 @@ class Case:
     fault_at: int = 10
     # A list of validators' numbers, `all`, `leader`, or `region` for the leader's whole region.
     victims: str = "leader"
-    # Validator n is struck n times this much later, and starts again with this list of NAME=VALUE added.
-    stagger: float = 0.0
+    # A victim starts again with this list of NAME=VALUE added.
     later_env: str = ""
+    # Another build founds the network, and runs each validator until it is struck.
+    first_build: str = ""
+    # Unless 0, the first client has this version activated once every validator is ready for it.
+    activate: int = 0
+    # Unless negative, the last validator is no founder, and is admitted so long after the warm-up. Its member sends nothing.
+    admit_at: int = -1
     # The victims, which must be given by number, tell this kind of lie. Their members send nothing.
     liar: str = ""
     # A list of the words of a command that the first client runs so long after the warm-up.
@@ -53,6 +58,10 @@ class Case:
 
 SIXTEEN = "+".join(map(str, range(2, 49, 3)))
 NIGHT = Case(load="--night", accounts=300_000_000, keys=1_000, lead=75, tail=75)
+# By then every validator has a snapshot, and no longer starts from the genesis.
+RESTART = replace(NIGHT, fault="restart", fault_at=45, seconds=65)
+# Everybody runs `switchyard stop` at once, and so waits for its turn.
+ROLLING = replace(RESTART, fault="stop", victims="all", seconds=150, prune=60)
 CASES = {
     "reference": Case(),
     "burst": Case(load="--rate 20000 --burst 10", tail=40),
@@ -68,28 +77,21 @@ CASES = {
     "freeze-leader": replace(NIGHT, fault="freeze"),
     "lose-region": replace(NIGHT, fault="freeze", victims="region"),
     "stutter": replace(NIGHT, fault="stutter", fault_at=0, victims="0+1+2+3+4"),
-    "restart": replace(NIGHT, fault="restart", victims="3", seconds=60, tail=120),
-    "restart-16": replace(NIGHT, fault="restart", victims=SIXTEEN, seconds=60, tail=120),
+    "restart": replace(RESTART, victims="3"),
+    "restart-16": replace(RESTART, victims=SIXTEEN),
     # These are planned restarts, by SIGTERM.
-    "drain": replace(NIGHT, fault="drain", victims="leader", seconds=60, tail=120),
-    "drain-16": replace(NIGHT, fault="drain", victims=SIXTEEN, seconds=60, tail=120),
+    "drain": replace(RESTART, fault="drain", victims="leader"),
+    "drain-16": replace(RESTART, fault="drain", victims=SIXTEEN),
     # This needs `switchyard-drill` beside the build, as BUILD-drill.
     "liars": replace(NIGHT, liar="scheme", victims=SIXTEEN, bench="--busy-members=3-4"),
-    "retire": replace(NIGHT, command="member+now+--retire=48"),
+    "members": replace(NIGHT, admit_at=5, fault="retire", victims="7", fault_at=30, seconds=45),
+    "rolling": ROLLING,
     # This needs a build with the feature `trial-release`.
-    "rolling": replace(
-        NIGHT,
-        fault="drain",
-        victims="all",
-        stagger=3.0,
-        later_env="SWITCHYARD_TRIAL_RELEASE=1",
-        command="upgrade+now+--to=4",
-        command_at=190,
-        seconds=210,
-        prune=60,
-        tail=120,
-    ),
-    "wipe": replace(NIGHT, fault="wipe", victims="3", fault_at=300, seconds=1200, prune=60, tail=180),
+    "upgrade": replace(ROLLING, later_env="SWITCHYARD_TRIAL_RELEASE=1", activate=6),
+    # This needs the last release beside the build, as `old`. That does not bear the whole night.
+    "upgrade-old": replace(ROLLING, load="--night --rate 50000", first_build="old", activate=5, seconds=170),
+    # By then the first blocks are pruned, so the victim needs a snapshot.
+    "wipe": replace(NIGHT, fault="wipe", victims="3", fault_at=70, seconds=150, prune=20),
 }
 
 
@@ -123,10 +125,15 @@ class Run:
     """One case with one build, on a new network. Its moments are Unix times."""
 
     title: str
+    builds: Path
     binary: Path
     case: Case
     seed: int
     start: int
+
+    @property
+    def first_binary(self) -> Path:
+        return self.builds / self.case.first_build if self.case.first_build else self.binary
 
     @property
     def sending_from(self) -> int:
@@ -150,11 +157,11 @@ def schedule(titles: list[str], builds: Path, first_start: int) -> Iterator[Run]
     start, repetitions = first_start, Counter[str]()
     for title in titles:
         build, _, case = title.partition(":")
-        if not (builds / build).is_file():
-            raise ValueError(f"there is no build {builds / build}")
-        run = Run(
-            title, (builds / build).resolve(), parse_case(case), first_start + repetitions[title], start
-        )
+        seed = first_start + repetitions[title]
+        run = Run(title, builds.resolve(), (builds / build).resolve(), parse_case(case), seed, start)
+        for binary in (run.binary, run.first_binary):
+            if not binary.is_file():
+                raise ValueError(f"there is no build {binary}")
         yield run
         repetitions[title] += 1
         start = run.end + PAUSE_SECONDS

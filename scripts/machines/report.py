@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -151,6 +152,16 @@ def print_waste(parts: list[Record]) -> None:
         print(f"  view changes a minute: {changes} {by_label('view_change_reasons_total', minutes)}")
 
 
+def fate_of(victim: Record) -> str:
+    fate = f", was gone after {victim['gone_after_s']} s" if "gone_after_s" in victim else ""
+    if "back_after_s" in victim:
+        back = victim["back_after_s"]
+        fate += ", and did not come back" if back is None else f", and was ready {back} s after its start"
+    if "received_mb" in victim:
+        fate += f"; it received {victim['received_mb']} MB, and fetched {victim['fetched_mb']}"
+    return fate
+
+
 def short(number: float) -> str:
     return "endless" if number >= 1e9 else f"{number:.0f}" if number >= 100 else f"{number:.3g}"
 
@@ -185,10 +196,8 @@ def main() -> None:
         found = list(troubles(summary, parts, len(saved)))
         repeated[title].append(summary | {"is_troubled": bool(found)})
         print(f"{title} seed={summary.get('seed')} {worst_of([summary])}")
-        for part in (part for part in parts if part.get("victim")):
-            back = part.get("back_after_s", "")
-            fate = ", and did not come back" if back is None else back and f", and was ready after {back} s"
-            print(f"  validator {part['number']} suffered the {part['fault']}{fate}")
+        for part in sorted((part for part in parts if part.get("victim")), key=itemgetter("number")):
+            print(f"  validator {part['number']} suffered the {part['fault']}{fate_of(part)}")
         for part in (part for part in parts if "command" in part):
             print(f"  the command ended with {part['command']}")
         print_waste(parts)

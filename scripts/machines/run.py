@@ -22,7 +22,7 @@ from plan import Run, in_turn, items, schedule, sleep_until
 from validator import Validator
 
 HTTP_PORT_OFFSET = 2
-LOG_CHARACTERS_MAX = 1500
+LOG_CHARACTERS_MAX = 20_000
 
 
 @dataclass(frozen=True)
@@ -37,17 +37,21 @@ class Machine:
     work: Path
     results: Path
 
+    def founders(self, run: Run) -> list[str]:
+        return self.validators if run.case.admit_at < 0 else self.validators[:-1]
+
     def write_network(self, run: Run, written: dict[tuple[str, ...], Path]) -> Path:
         """Runs that need the same network share one template, since deriving the keys takes long."""
-        case, hosts = run.case, self.work / "hosts"
+        founders = self.founders(run)
+        case, hosts = run.case, self.work / f"hosts-{len(founders)}"
         command: tuple[str, ...]
-        command = (str(run.binary), "testnet", "--hosts", str(hosts), "--accounts", str(case.accounts))
+        command = (str(run.first_binary), "testnet", "--hosts", str(hosts), "--accounts", str(case.accounts))
         command += ("--account-keys", str(case.keys)) if case.keys else ()
         command += ("--prune-after-seconds", str(case.prune)) if case.prune else ()
         command += tuple(items(case.testnet))
         if command not in written:
             hosts.write_text(
-                "".join(f"{socket.gethostbyname(host)}:{self.port}\n" for host in self.validators)
+                "".join(f"{socket.gethostbyname(host)}:{self.port}\n" for host in founders)
             )
             written[command] = self.work / f"template-{len(written)}"
             subprocess.run([*command, "--dir", written[command]], check=True, stdout=subprocess.DEVNULL)
@@ -56,8 +60,13 @@ class Machine:
     def begin(self, run: Run, net: Path) -> Validator | Client:
         if self.me in self.validators:
             http_address = f"{self.me}:{self.port + HTTP_PORT_OFFSET}"
-            return Validator(run, net, self.validators.index(self.me), self.regions, http_address)
-        members = range(self.clients.index(self.me), len(self.validators), len(self.clients))
+            validator = Validator(run, net, self.validators.index(self.me), self.regions, http_address)
+            if self.me in self.founders(run):
+                validator.start(run.first_binary, run.case.env)
+            else:
+                validator.newcomer_at = f"{socket.gethostbyname(self.me)}:{self.port}"
+            return validator
+        members = range(self.clients.index(self.me), len(self.founders(run)), len(self.clients))
         honest = [member for member in members if not run.case.lies(member)]
         return Client(run, net, honest, self.results / f"{run.start}-{self.me}.saved.xz")
 
@@ -86,7 +95,8 @@ class Machine:
             sleep_until(run.end if role == "validator" else 0)
         finally:
             part.stop()
-        result["log"] = part.log.read_text()[-LOG_CHARACTERS_MAX:]
+        told = (line for line in part.log.read_text().splitlines(True) if '"target":"access"' not in line)
+        result["log"] = "".join(told)[-LOG_CHARACTERS_MAX:]
         shutil.rmtree(net)
         return result
 

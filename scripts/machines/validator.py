@@ -1,5 +1,6 @@
 """A validator's part in a run: it starts, may be harmed, and has its threads and metrics recorded."""
 
+import fcntl
 import os
 import shutil
 import signal
@@ -23,22 +24,32 @@ class Validator:
     def __init__(self, run: Run, net: Path, number: int, regions: int, http_address: str) -> None:
         self.run, self.number, self.regions, self.http_address = run, number, regions, http_address
         self.folder = net / f"validator-{number}"
-        self.log = net / "log"
-        self.process = self.start(run.case.env)
+        self.net, self.log = net, net / "log"
+        self.log.touch()
+        # The address at which it is to be admitted, if it is no founder.
+        self.newcomer_at = ""
+        self.process: subprocess.Popen[bytes]
 
-    def start(self, variables: str) -> subprocess.Popen[bytes]:
-        case, command = self.run.case, [str(self.run.binary), "node"]
+    def start(self, binary: Path, variables: str) -> None:
+        case, command = self.run.case, [str(binary), "node"]
         if case.lies(self.number):
             command = [f"{self.run.binary}-drill", "liar", "--kind", case.liar]
             command += ["--accomplices", ",".join(items(case.victims))]
         command += ["--config", str(self.folder / "config.toml")]
         environment = os.environ | dict(pair.split("=", 1) for pair in items(variables))
         with self.log.open("a") as log:
-            return subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
     def stop(self) -> None:
-        self.process.kill()
-        self.process.wait()
+        if hasattr(self, "process"):
+            self.process.kill()
+            self.process.wait()
+
+    def command(self, *words: str) -> None:
+        """Runs a command of the product, which must succeed before the run ends."""
+        with self.log.open("a") as log:
+            left = self.run.measuring_until - time.time()
+            subprocess.run([self.run.binary, *words], stdout=log, stderr=log, timeout=left, check=True)
 
     def page(self, path: str) -> str:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -69,6 +80,8 @@ class Validator:
 
     def measure(self, result: dict[str, Any]) -> None:
         """In a run with a fault, the figures start with the fault."""
+        if self.newcomer_at:
+            return self.join(result)
         run, case, pid = self.run, self.run.case, self.process.pid
         result["ready_after_s"] = self.await_ready(run.sending_from)
         if case.profile:
@@ -76,7 +89,7 @@ class Validator:
             if self.is_among(case.profile):
                 result["profile"] = usage.profile(pid, self.folder)
         if case.fault:
-            strikes_at = run.measuring_from + case.fault_at + case.stagger * self.number
+            strikes_at = run.measuring_from + case.fault_at
             sleep_until(strikes_at - LOOK_AHEAD_SECONDS)
             result["victim"] = self.is_among(case.victims)
             sleep_until(strikes_at)
@@ -92,7 +105,7 @@ class Validator:
         result["leads"] = self.is_among("leader")
 
     def suffer(self, result: dict[str, Any]) -> None:
-        fault = self.run.case.fault
+        run, fault, struck = self.run, self.run.case.fault, time.time()
         if fault == "freeze":
             self.process.send_signal(signal.SIGSTOP)
         elif fault == "stutter":
@@ -104,13 +117,49 @@ class Validator:
         elif fault == "drain":
             self.process.terminate()
             self.process.wait()
+        elif fault == "stop":
+            self.command("stop", "--config", str(self.folder / "config.toml"))
+            self.process.wait()
+        elif fault == "retire":
+            self.command("member", "now", f"--retire={self.number}", "--successor=0", f"--net={self.net}")
+            self.process.wait(run.measuring_until - time.time())
         else:
             self.stop()
+        if fault in ("drain", "stop", "retire"):
+            result["gone_after_s"] = round(time.time() - struck, 1)
         if fault == "wipe":
             shutil.rmtree(self.folder / "data")
-        if fault in ("restart", "drain", "wipe"):
-            self.process = self.start(f"{self.run.case.env}+{self.run.case.later_env}")
-            result["back_after_s"] = self.await_ready(self.run.measuring_until)
+        if fault in ("restart", "drain", "stop", "wipe"):
+            self.start(run.binary, f"{run.case.env}+{run.case.later_env}")
+            self.await_return(result)
+
+    def join(self, result: dict[str, Any]) -> None:
+        run, result["victim"], result["fault"] = self.run, True, "admission"
+        sleep_until(run.measuring_from + run.case.admit_at)
+        command = [str(run.binary), "member", "now", "--admit=newcomer", f"--address={self.newcomer_at}"]
+        # On loopback, the command would start the validator itself unless the network's folder is locked.
+        folder = os.open(self.net, os.O_RDONLY)
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        with self.log.open("a") as log:
+            admission = subprocess.Popen([*command, f"--net={self.net}"], stdout=log, stderr=log)
+        try:
+            while admission.poll() is None and not (self.folder / "config.toml").exists():
+                time.sleep(READY_POLL_SECONDS)
+            time.sleep(READY_POLL_SECONDS)
+            self.start(run.binary, run.case.env)
+            self.await_return(result)
+        finally:
+            admission.kill()
+            admission.wait()
+            os.close(folder)
+
+    def await_return(self, result: dict[str, Any]) -> None:
+        """Also notes what the new process has been sent until the end, and how much of that it had to fetch."""
+        result["back_after_s"] = self.await_ready(self.run.measuring_until)
+        sleep_until(self.run.measuring_until)
+        metrics = self.metrics()
+        result["received_mb"] = round(metrics["received_bytes_total"] / 1e6)
+        result["fetched_mb"] = round(metrics.get('wasted_bytes_total{cause="fetched"}', 0) / 1e6)
 
     def await_ready(self, until: float) -> float | None:
         """How long it took until the validator was voting and up to date. None if it was not by `until`."""
