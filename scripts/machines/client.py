@@ -61,7 +61,9 @@ class Client:
 
     def command(self, *words: str) -> str:
         command = [str(self.run.binary), *words, "--net", str(self.net)]
-        ran = subprocess.run(command, capture_output=True, text=True, timeout=self.run.case.seconds, check=False)
+        ran = subprocess.run(
+            command, capture_output=True, text=True, timeout=self.run.case.seconds, check=False
+        )
         at = time.time() - self.run.measuring_from
         return f"exit status {ran.returncode} at {at:.0f} s: {(ran.stdout + ran.stderr)[-300:]!r}"
 
@@ -78,6 +80,7 @@ class Client:
 
     def measure(self, result: dict[str, Any]) -> None:
         pid, case = self.process.pid, self.run.case
+        result["seconds"] = usage.record_seconds(usage.cores, self.run.sending_from, self.run.measuring_until)
         if "clients" in items(case.profile):
             sleep_until(self.run.measuring_from - usage.PROFILE_SECONDS)
             result["profile"] = usage.profile(pid, self.net)

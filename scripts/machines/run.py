@@ -12,17 +12,18 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import usage
 from client import Client
-from plan import Run, in_turn, items, schedule, sleep_until
+from plan import Case, Run, in_turn, items, schedule, sleep_until
 from validator import Validator
 
 HTTP_PORT_OFFSET = 2
-LOG_CHARACTERS_MAX = 20_000
+LOG_CHARACTERS_MAX = 30_000
 
 
 @dataclass(frozen=True)
@@ -48,21 +49,37 @@ class Machine:
         command = (str(run.first_binary), "testnet", "--hosts", str(hosts), "--accounts", str(case.accounts))
         command += ("--account-keys", str(case.keys)) if case.keys else ()
         command += ("--prune-after-seconds", str(case.prune)) if case.prune else ()
-        command += tuple(items(case.testnet))
+        command += tuple(self.with_weather(case))
         if command not in written:
-            hosts.write_text(
-                "".join(f"{socket.gethostbyname(host)}:{self.port}\n" for host in founders)
-            )
+            hosts.write_text("".join(f"{socket.gethostbyname(host)}:{self.port}\n" for host in founders))
             written[command] = self.work / f"template-{len(written)}"
             subprocess.run([*command, "--dir", written[command]], check=True, stdout=subprocess.DEVNULL)
         return written[command]
 
+    def with_weather(self, case: Case) -> list[str]:
+        """The case's options for `testnet`, with a map that has its loss and its added delay."""
+        options = items(case.testnet)
+        if not case.loss_percent and not case.added_ms:
+            return options
+        round_trips = [[0] * self.regions] * self.regions
+        for given in [option for option in options if option.startswith("--wan=")]:
+            round_trips = tomllib.loads(Path(given.removeprefix("--wan=")).read_text())["round_trip_ms"]
+            options.remove(given)
+        rows = [
+            [ms + case.added_ms * (a != b) for b, ms in enumerate(row)] for a, row in enumerate(round_trips)
+        ]
+        text = f"regions = {[str(n) for n in range(len(rows))]}\nround_trip_ms = {rows}\n"
+        wan = self.work / f"wan-{case.loss_percent}-{case.added_ms}.toml"
+        wan.write_text(f"{text}loss_percent = {case.loss_percent}\n")
+        return [*options, f"--wan={wan}"]
+
     def begin(self, run: Run, net: Path) -> Validator | Client:
         if self.me in self.validators:
             http_address = f"{self.me}:{self.port + HTTP_PORT_OFFSET}"
-            validator = Validator(run, net, self.validators.index(self.me), self.regions, http_address)
+            validator = Validator(run, net, self.validators, self.me, self.regions, http_address)
             if self.me in self.founders(run):
                 validator.start(run.first_binary, run.case.env)
+                validator.roughen(len(self.validators))
             else:
                 validator.newcomer_at = f"{socket.gethostbyname(self.me)}:{self.port}"
             return validator
@@ -95,10 +112,14 @@ class Machine:
             sleep_until(run.end if role == "validator" else 0)
         finally:
             part.stop()
-        told = (line for line in part.log.read_text().splitlines(True) if '"target":"access"' not in line)
-        result["log"] = "".join(told)[-LOG_CHARACTERS_MAX:]
+        lines = part.log.read_text().splitlines(keepends=True)
+        result["log"] = "".join(line for line in lines if not is_routine(line))[-LOG_CHARACTERS_MAX:]
         shutil.rmtree(net)
         return result
+
+
+def is_routine(line: str) -> bool:
+    return '"target":"access"' in line or '"message":"link up"' in line
 
 
 def arguments() -> argparse.ArgumentParser:

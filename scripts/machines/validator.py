@@ -11,17 +11,38 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import roughness
 import usage
 from plan import Run, items, sleep_until
 
 # All machines ask who leads at this time before a fault, so that none sees its effects.
 LOOK_AHEAD_SECONDS = 0.5
 STUTTER_STOPPED_SECONDS, STUTTER_RUNNING_SECONDS = 0.02, 0.04
+STALL_SECONDS = 3
+# The counters that are recorded for every second.
+EACH_SECOND = (
+    "cores",
+    "stage_seconds_sum",
+    "stage_seconds_count",
+    "view_change",
+    "proposals",
+    "narrow",
+    "batches_fetched",
+    "parcels_missed",
+    "limited",
+    "sent_bytes",
+    "received_bytes",
+    "wasted",
+    "network Udp:Rcvbuf",
+)
 READY_POLL_SECONDS = 0.2
 
 
 class Validator:
-    def __init__(self, run: Run, net: Path, number: int, regions: int, http_address: str) -> None:
+    def __init__(
+        self, run: Run, net: Path, hosts: list[str], me: str, regions: int, http_address: str
+    ) -> None:
+        number = hosts.index(me)
         self.run, self.number, self.regions, self.http_address = run, number, regions, http_address
         self.folder = net / f"validator-{number}"
         self.net, self.log = net, net / "log"
@@ -29,6 +50,15 @@ class Validator:
         # The address at which it is to be admitted, if it is no founder.
         self.newcomer_at = ""
         self.process: subprocess.Popen[bytes]
+        self.thief = roughness.Thief(lambda sent: self.process.send_signal(sent), number, run.seed)
+        roughness.set_line(number, bool(run.case.rough))
+
+    def roughen(self, validators: int) -> None:
+        run = self.run
+        if run.case.rough:
+            self.thief.begin(
+                roughness.share_of(self.number, validators, run.seed), run.start, run.measuring_until
+            )
 
     def start(self, binary: Path, variables: str) -> None:
         case, command = self.run.case, [str(binary), "node"]
@@ -67,7 +97,12 @@ class Validator:
         growing = {
             name: value for name, value in self.metrics().items() if "_total" in name or "stage_" in name
         }
-        return usage.counters(self.process.pid) | growing
+        counters = usage.counters(self.process.pid) | growing
+        counters["cores stolen"] += self.thief.stolen_seconds * roughness.CORES
+        return counters
+
+    def sample(self) -> usage.Figures:
+        return {name: value for name, value in self.counters().items() if name.startswith(EACH_SECOND)}
 
     def is_among(self, listed: str) -> bool:
         leader = self.metrics()["leader"]
@@ -84,6 +119,7 @@ class Validator:
             return self.join(result)
         run, case, pid = self.run, self.run.case, self.process.pid
         result["ready_after_s"] = self.await_ready(run.sending_from)
+        result["seconds"] = usage.record_seconds(self.sample, run.sending_from, run.measuring_until)
         if case.profile:
             sleep_until(run.measuring_from - usage.PROFILE_SECONDS)
             if self.is_among(case.profile):
@@ -108,6 +144,12 @@ class Validator:
         run, fault, struck = self.run, self.run.case.fault, time.time()
         if fault == "freeze":
             self.process.send_signal(signal.SIGSTOP)
+        elif fault == "stall":
+            self.process.send_signal(signal.SIGSTOP)
+            time.sleep(STALL_SECONDS)
+            self.process.send_signal(signal.SIGCONT)
+        elif fault == "rob":
+            self.thief.begin(roughness.WORST_SHARE, time.time(), self.run.measuring_until)
         elif fault == "stutter":
             while time.time() < self.run.measuring_until:
                 self.process.send_signal(signal.SIGSTOP)
@@ -154,7 +196,7 @@ class Validator:
             os.close(folder)
 
     def await_return(self, result: dict[str, Any]) -> None:
-        """Also notes what the new process has been sent until the end, and how much of that it had to fetch."""
+        """Also notes what the new process is sent until the end, and how much of that it must fetch."""
         result["back_after_s"] = self.await_ready(self.run.measuring_until)
         sleep_until(self.run.measuring_until)
         metrics = self.metrics()
