@@ -38,18 +38,20 @@ class Machine:
     work: Path
     results: Path
 
+    def founders(self, run: Run) -> list[str]:
+        return self.validators if run.case.admit_at < 0 else self.validators[:-1]
+
     def write_network(self, run: Run, written: dict[tuple[str, ...], Path]) -> Path:
         """Runs that need the same network share one template, since deriving the keys takes long."""
-        case, hosts = run.case, self.work / "hosts"
+        founders = self.founders(run)
+        case, hosts = run.case, self.work / f"hosts-{len(founders)}"
         command: tuple[str, ...]
-        command = (str(run.binary), "testnet", "--hosts", str(hosts), "--accounts", str(case.accounts))
+        command = (str(run.first_binary), "testnet", "--hosts", str(hosts), "--accounts", str(case.accounts))
         command += ("--account-keys", str(case.keys)) if case.keys else ()
         command += ("--prune-after-seconds", str(case.prune)) if case.prune else ()
         command += tuple(self.with_weather(case))
         if command not in written:
-            hosts.write_text(
-                "".join(f"{socket.gethostbyname(host)}:{self.port}\n" for host in self.validators)
-            )
+            hosts.write_text("".join(f"{socket.gethostbyname(host)}:{self.port}\n" for host in founders))
             written[command] = self.work / f"template-{len(written)}"
             subprocess.run([*command, "--dir", written[command]], check=True, stdout=subprocess.DEVNULL)
         return written[command]
@@ -74,8 +76,14 @@ class Machine:
     def begin(self, run: Run, net: Path) -> Validator | Client:
         if self.me in self.validators:
             http_address = f"{self.me}:{self.port + HTTP_PORT_OFFSET}"
-            return Validator(run, net, self.validators, self.me, self.regions, http_address)
-        members = range(self.clients.index(self.me), len(self.validators), len(self.clients))
+            validator = Validator(run, net, self.validators, self.me, self.regions, http_address)
+            if self.me in self.founders(run):
+                validator.start(run.first_binary, run.case.env)
+                validator.roughen(len(self.validators))
+            else:
+                validator.newcomer_at = f"{socket.gethostbyname(self.me)}:{self.port}"
+            return validator
+        members = range(self.clients.index(self.me), len(self.founders(run)), len(self.clients))
         honest = [member for member in members if not run.case.lies(member)]
         return Client(run, net, honest, self.results / f"{run.start}-{self.me}.saved.xz")
 
