@@ -48,7 +48,7 @@ Reading found no part of a ledger that deltas restore without the root's cover, 
 
 ## Left open
 
-These come from reading, and none was tried.
+These came from reading. The first is closed below, and the others [were reproduced and closed](../decisions/a-client-refuses-rival-chains.md) too.
 
 - The receipt of a first submission takes no proof of freshness. So thieves' receipt stands if it comes before the honest handoffs and they have shown no rival chain. A checkpoint prevents that, as it does all receipts by old keys.
 - No proof covers the id of an era that a recovery of 0.6.0 or earlier began. Thieves of keys from that time could give their own era the honest one's id, and a client without a checkpoint would then not compare the two chains.

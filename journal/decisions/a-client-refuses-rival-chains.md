@@ -22,6 +22,10 @@ That can need the members' decision, which the client then asks every address fo
 The look that asks every address already stands before every answer, so the refusal is there, and no call needed a change. The rival is stored with the address that showed it, and compared again with the client's chain at each answer.
 So the state ends by itself when a loss is confirmed, when the client goes over, or when that address shows the client's chain. Silence does not end it.
 
-**Cost.** A calm client reads one flag for each answer, and fetches one handoff from each address in each epoch.
+**Twins.** The look first compared only the ids of the two newest eras. But an id covers the handoff's parent and the new keys, and not its height or time. Thieves could therefore end the old era with a twin of the true handoff,
+dated a day ahead, and their receipts for new payments counted until then. A reading had suspected this only of chains that 0.6.0 had recovered; the test showed it in version 5. The look now compares the handoffs themselves.
+Each look also asks again for the decision that would end a rival, since one whose address had fallen silent stood until the client was restarted. Both tests failed before the change.
+
+**Cost.** A calm client reads one flag for each answer, and fetches one or two handoffs from each address in each epoch.
 Whoever holds a quorum of replaced keys and one address can now stop a client whose checkpoint predates those replacements, even if that client is on the true chain. It receives the same bytes as one that is on the false chain, so no rule can serve the one and stop the other.
 A validator whose new keys a loss knew nothing of stops such clients too, until it or they get the new checkpoint.

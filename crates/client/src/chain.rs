@@ -127,8 +127,8 @@ impl Chain {
         end.is_some_and(|end| ends_before(end, header) || id.time() > end.header.time + limits::ID_EARLY_MAX)
     }
 
-    pub fn has_era(&self, era: Era) -> bool {
-        self.epochs.read().has_era(era)
+    pub fn holds(&self, handoff: &Handoff) -> bool {
+        self.epochs.read().holds(handoff)
     }
 
     pub fn has_left_before_checkpoint(&self, member: ValidatorId) -> bool {
@@ -393,8 +393,8 @@ impl Chain {
         Ok(self.take_handoffs(source).await?.0)
     }
 
-    /// The same, and the era into which the newest handoff of `source` claims to lead.
-    pub async fn take_handoffs(&self, source: &Api) -> Result<(bool, Option<Era>), Setback> {
+    /// The same, and the handoffs that `source` has shown, which may not have been checked.
+    pub async fn take_handoffs(&self, source: &Api) -> Result<(bool, Handoffs), Setback> {
         let taken = self.take_recovery_from(self.root.clone(), identity, source).await;
         match &self.below_root {
             // The recovery may have given up what the checkpoint pins. Only the present keys vouch for it, so
@@ -426,7 +426,7 @@ impl Chain {
         mut theirs: EpochChain,
         adopt: fn(EpochChain) -> EpochChain,
         source: &Api,
-    ) -> Result<(bool, Option<Era>), Setback> {
+    ) -> Result<(bool, Handoffs), Setback> {
         let known = self.epochs.read().newest_recovery();
         let (mut handoffs, mut decision) = (Handoffs::default(), None);
         loop {
@@ -474,8 +474,7 @@ impl Chain {
             *epochs = adopt(theirs);
             self.seats.set(self.directory.members(&epochs));
         }
-        let newest = handoffs.last().and_then(|newest| Epoch::after(&newest.header));
-        Ok((epochs.newest_recovery() != known, newest.map(|its| its.era())))
+        Ok((epochs.newest_recovery() != known, handoffs))
     }
 
     /// If `handoff` is a recovery's, what was proved from its height on may no longer stand.

@@ -186,6 +186,7 @@ impl Survey {
                 self.needed = self.needed.saturating_sub(counts.into());
             }
         }
+        looks.rivals.drop_given_up(&all).await;
         self.end();
         ended.send(()).ok();
         replies.take_until(listened_enough).count().await;
@@ -249,8 +250,8 @@ async fn ask(link: &Link, Asking { is_first, proving, rivals, all }: Asking<'_>)
     let is_proving = || _ = proving.lock().insert(link.id());
     let is_observer = link.require_validator().is_err() && !link.is_displaced;
     if is_first || is_observer && rivals.is_shown_by(link.id()) {
-        let (_, era) = link.chain.take_handoffs(&link.api).await?;
-        return rivals.examine(link, era, all, is_proving).await.or_else(unless_silent).map(drop);
+        let (_, handoffs) = link.chain.take_handoffs(&link.api).await?;
+        return rivals.examine(link, &handoffs, all, is_proving).await.or_else(unless_silent).map(drop);
     }
     if is_observer {
         return link.chain.keep_up(&link.api).await;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use switchyard_types::*;
@@ -56,7 +57,7 @@ impl Rivals {
         self.shown.lock().contains_key(&source)
     }
 
-    /// For an address that says it is in this `generation` and `epoch`. Its newest handoff is fetched once in each.
+    /// For an address that says it is in this `generation` and `epoch`. The handoff that began its era is fetched once in each.
     pub async fn examine_epoch(
         &self,
         link: &Link,
@@ -68,31 +69,32 @@ impl Rivals {
         if self.cleared.lock().get(&link.id()) == Some(&places) {
             return Ok(());
         }
-        let mut era = None;
-        if epoch > EpochNumber(1) {
-            let page = handoffs_after(EpochNumber(epoch.0 - 1), &link.api).await?;
-            if let Some(newest) = page.handoffs.last() {
-                era = Epoch::after(&decode::<Handoff>(newest)?.header).map(|its| its.era());
-            }
+        let mut handoffs = handoffs_into(epoch, link).await?;
+        let era = handoffs.last().and_then(|newest| Epoch::after(&newest.header)).map(|its| its.era());
+        if let Some(era) = era.filter(|era| era.first > EpochNumber(1) && era.first < epoch) {
+            handoffs = handoffs_into(era.first, link).await?;
         }
-        if !self.examine(link, era, all, is_proving).await? {
+        if !self.examine(link, &handoffs, all, is_proving).await? {
             self.cleared.lock().insert(link.id(), places);
         }
         Ok(())
     }
 
-    /// Notes whether an address whose newest handoff leads into `era` has a rival chain, and returns that.
+    /// Notes whether an address that has shown these `handoffs` has a rival chain, and returns that. The id of its era
+    /// would not do, since old keys can give another handoff the same one.
     pub async fn examine(
         &self,
         link: &Link,
-        era: Option<Era>,
+        handoffs: &[Handoff],
         all: &[Arc<Link>],
         is_proving: impl FnOnce(),
     ) -> Result<bool, Setback> {
         // An address that has lost its disk takes nothing back.
-        let Some(era) = era else { return Ok(self.is_shown_by(link.id())) };
+        if handoffs.is_empty() {
+            return Ok(self.is_shown_by(link.id()));
+        }
         let mut rival = None;
-        if !link.chain.has_era(era) {
+        if handoffs.iter().any(|its| its.begins_era() && !link.chain.holds(its)) {
             is_proving();
             let (theirs, own) = (link.chain.branch_of(&link.api).await?, link.chain.epochs());
             if theirs.disputes(&own, None) && !is_given_up(&theirs, &own, all).await {
@@ -107,6 +109,27 @@ impl Rivals {
         self.are_any.store(!shown.is_empty(), Ordering::Release);
         Ok(is_rival)
     }
+
+    /// Asks again for the decisions that would end the rivals, whose own addresses may have fallen silent.
+    pub async fn drop_given_up(&self, all: &[Arc<Link>]) {
+        let Some(chain) = all.first().map(|link| &link.chain) else { return };
+        let shown = self.shown.lock().clone();
+        let drop_if_given_up = async |(source, rival): (LinkId, EpochChain)| {
+            if is_given_up(&rival, &chain.epochs(), all).await {
+                self.shown.lock().retain(|its, now| *its != source || now.handoffs() != rival.handoffs());
+            }
+        };
+        join_all(shown.into_iter().map(drop_if_given_up)).await;
+    }
+}
+
+/// The first page of those that an address has from the one that leads into `epoch` on.
+async fn handoffs_into(epoch: EpochNumber, link: &Link) -> Result<Vec<Handoff>, Setback> {
+    if epoch <= EpochNumber(1) {
+        return Ok(Vec::new());
+    }
+    let page = handoffs_after(EpochNumber(epoch.0 - 1), &link.api).await?;
+    page.handoffs.iter().map(|handoff| decode(handoff)).collect()
 }
 
 /// Whether some address shows a decision by which the `rival` gives way to `own`.

@@ -127,6 +127,7 @@ pub struct Fake {
     drips: Mutex<usize>,
     always_attests: Mutex<bool>,
     hides_handoff: Mutex<bool>,
+    own_handoff: Mutex<Option<Handoff>>,
     is_cut_off: Mutex<bool>,
     first_nonce: OnceLock<Nonce>,
     all: Arc<OnceLock<Vec<Weak<Fake>>>>,
@@ -165,6 +166,7 @@ impl Fakes {
                 drips: Mutex::new(0),
                 always_attests: Mutex::new(false),
                 hides_handoff: Mutex::new(false),
+                own_handoff: Mutex::new(None),
                 is_cut_off: Mutex::new(false),
                 first_nonce: OnceLock::new(),
                 all: all.clone(),
@@ -206,6 +208,11 @@ impl Fakes {
     pub fn let_hide_the_handoff(&self, validator: usize) {
         let Fake { hides_handoff, always_attests, .. } = &*self.validators[validator];
         (*hides_handoff.lock(), *always_attests.lock()) = (true, true);
+    }
+
+    /// From now on it says that the first epoch has ended with this `handoff`, whatever the others say.
+    pub fn let_show(&self, validator: usize, handoff: &Handoff) {
+        *self.validators[validator].own_handoff.lock() = Some(handoff.clone());
     }
 
     /// How many submissions each validator has received.
@@ -307,7 +314,8 @@ impl Fake {
     /// The recovery that it knows of.
     fn recovery(&self) -> Option<Handoff> {
         let shows = *self.conduct.lock() != Conduct::MissedRecovery && !*self.hides_handoff.lock();
-        self.chain.lock().recovery.clone().filter(|_| shows)
+        let own = self.own_handoff.lock().clone();
+        own.or_else(|| self.chain.lock().recovery.clone()).filter(|_| shows)
     }
 
     fn generation(&self) -> Generation {
@@ -632,7 +640,8 @@ impl Validator for Service {
             self.0.id
         }));
         let generation = self.0.generation().0;
-        let epoch = 1 + u64::from(conduct == Conduct::OutrunsItsCarrier);
+        let epoch =
+            1 + u64::from(conduct == Conduct::OutrunsItsCarrier || self.0.own_handoff.lock().is_some());
         let witness = Witness { network: &network, validator: self.0.id.0, epoch, generation, key: &key };
         let mut testimony = witness.testify(self, request).await?;
         if conduct == Conduct::Tampers {
@@ -729,7 +738,10 @@ impl Validator for Service {
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
         self.0.clone().travel().await;
         if let Some(recovery) = &self.0.recovery() {
+            let approved = self.0.chain.lock().decision.clone();
             return Ok(Response::new(HandoffsReply {
+                decision: approved.as_ref().map(|its| bytes(&its.motion)).unwrap_or_default(),
+                approvals: approved.as_ref().map(|its| bytes(&its.approvals)).unwrap_or_default(),
                 handoffs: Vec::from_iter((request.get_ref().known_epoch < 2).then(|| bytes(recovery))),
                 epoch: 2,
                 height: 1,

@@ -1,6 +1,7 @@
 //! A chain that makes a certified block of each submission at once.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use switchyard_client::{Cause, now};
@@ -21,6 +22,8 @@ pub struct Chain {
     epoch: Epoch,
     anchor: Anchor,
     pub recovery: Option<Handoff>,
+    /// The members' decision for that recovery, once the validators show it.
+    pub decision: Option<Approved<Decision>>,
 }
 
 impl Chain {
@@ -37,7 +40,15 @@ impl Chain {
         let accounts = (0..).map_while(|id| genesis.account(AccountId(id)));
         let ledger = Ledger::new(&genesis, accounts);
         let epoch = EpochChain::new(&genesis).current().clone();
-        Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis, recovery: None }
+        Self {
+            anchor: epoch.origin(),
+            epoch,
+            ledger,
+            blocks: Vec::new(),
+            genesis,
+            recovery: None,
+            decision: None,
+        }
     }
 
     /// The block that holds the submission, or its first copy.
@@ -178,6 +189,30 @@ impl Chain {
         let header = Header { next_epoch: Some(next.into()), ..first };
         let certificate = self.seal(&header, Round(0), VALIDATORS).certificate;
         Handoff { header, certificate }
+    }
+
+    /// It begins the same era as `handoff`, but leaves the old keys a day and a thousand blocks more.
+    pub fn twin_of(&self, handoff: &Handoff) -> Handoff {
+        let (height, time) = (Height(1000), handoff.header.time + Duration::from_secs(86_400));
+        let header = Header { height, time, ..handoff.header.clone() };
+        Handoff { certificate: self.seal(&header, Round(0), VALIDATORS).certificate, header }
+    }
+
+    /// A loss of all blocks, which goes back to the founding keys of these `members`. Returns its decision.
+    pub fn lose_the_keys_of(&mut self, members: Vec<ValidatorId>) -> Approved<Decision> {
+        let (round, sequence, proposal, height) = Default::default();
+        let base = Frontier { round, sequence, proposal, height, block: self.genesis.header().hash() };
+        let mut motion = Decision { accepts_loss: true, ..Decision::on(&self.epoch, base) };
+        motion.undone.validator_keys = members;
+        self.give_up_by(Height(1), Recovery { loss: motion.loss() });
+        let header = self.recovery.take().unwrap().header;
+        let certificate = self.seal(&header, motion.round(), VALIDATORS).certificate;
+        let block = Block { header: header.clone(), entries: Vec::new() };
+        self.blocks = vec![(Finality::new(vec![header.clone()], certificate.clone()), block)];
+        self.recovery = Some(Handoff { header, certificate });
+        let generation = Generation::first(&self.genesis.id());
+        let approve = |its| (its, motion.approve(generation, &TEST.key(TestKey::Operator(its))));
+        Approved { approvals: self.epoch.committee().validators().map(approve).collect(), motion }
     }
 
     fn seal(&self, header: &Header, round: Round, signers: usize) -> Finality {

@@ -233,3 +233,44 @@ async fn words_by_replaced_keys_count_for_nothing_once_a_client_learns_of_the_ne
         "two thieves and one liar are believed: {answer:?}"
     );
 }
+
+/// An era's id shows nothing of the handoff that began it, so thieves of five founding keys can give theirs the true one.
+#[tokio::test(start_paused = true)]
+async fn thieves_keep_no_client_by_copying_the_id_of_the_honest_era() {
+    tick_while_idle();
+    for is_new_client in [true, false] {
+        let net = in_version_5(&[]);
+        if !is_new_client {
+            net.client.latest_header().await.unwrap();
+            tokio::time::sleep(switchyard_client::RECOVERY_NOTICE).await;
+        }
+        let handoff = net.chain.lock().handoff(|next| (0..5).for_each(|member| new_key(next, member)));
+        let twin = net.chain.lock().twin_of(&handoff);
+        (0..6).for_each(|thief| net.let_show(thief, &twin));
+        net.let_show(6, &handoff);
+        net.move_away(6, Duration::from_millis(300));
+        net.client.knows_last_recovery(ValidatorId(0)).await.ok();
+        let end = net.client.submit(&net.payment(5, None), None).await;
+        assert!(net.client.epochs().holds(&twin), "it has not heard the thieves first");
+        assert!(end.is_err(), "the thieves are believed");
+    }
+}
+
+/// Validator 6 has missed a loss that went back to five founding keys. Only the decision shows that it would give way.
+#[tokio::test(start_paused = true)]
+async fn a_rival_ends_when_the_decision_comes_to_light_although_its_address_has_fallen_silent() {
+    tick_while_idle();
+    let net = Fakes::on(Chain::in_version(FormatVersion::V4), &[]);
+    add_three_blocks(&net);
+    let lost = net.chain.lock().handoff(|next| (0..5).for_each(|member| new_key(next, member)));
+    let decision = net.chain.lock().lose_the_keys_of((0..5).map(ValidatorId).collect());
+    net.let_show(6, &lost);
+    net.move_away(6, Duration::from_millis(300));
+    let refusal = net.client.latest_header().await.unwrap_err();
+    assert!(refusal.to_string().contains("newest checkpoint"), "{refusal}");
+
+    net.cut_off(6);
+    net.chain.lock().decision = Some(decision);
+    tokio::time::sleep(switchyard_client::RECOVERY_NOTICE).await;
+    net.client.latest_header().await.unwrap();
+}
