@@ -146,6 +146,10 @@ impl Failure {
         Self::unknown("newer_format", message)
     }
 
+    pub fn is_unavailable(&self) -> bool {
+        self.code == "unavailable"
+    }
+
     pub fn is_conflict(&self) -> bool {
         self.code == "conflict"
     }

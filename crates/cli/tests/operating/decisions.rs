@@ -28,6 +28,17 @@ fn the_drafter_waits_for_a_slow_survivor() {
     assert!(number(&Ran::of(drafter).done()["height"]) >= number(&paid));
 }
 
+#[test]
+fn a_decision_waits_for_validators_that_are_still_starting() {
+    let mut doomed = Doomed::start();
+    doomed.recover(&ALL);
+    doomed.net.processes.kill_all();
+    let submitter = doomed.net.folder.spawn("recover submit decision.json --timeout 100");
+    std::thread::sleep(Duration::from_secs(10));
+    doomed.net.start_all();
+    assert_eq!(Ran::of(submitter).done()["status"], "recovered");
+}
+
 /// Members 1 and 2 replace their operator keys, and every validator is then stopped.
 fn after_two_new_operator_keys() -> Doomed {
     after_two_new_operator_keys_of(Doomed::start())

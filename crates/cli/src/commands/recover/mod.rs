@@ -150,10 +150,14 @@ impl Asking {
         let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
         let (asker, shown, began) = ((client, self.net.timeout), lost.check(genesis)?, Instant::now());
         loop {
-            let findings = Findings::gather(asker, &self.without, &shown).await?;
-            // The links of a validator that has just started may yet come up.
-            if findings.cut_off().is_empty() || began.elapsed() > self.net.timeout {
-                return Ok(findings.with_receipts(asker, proofs).await.with_orders(asker).await);
+            let findings = Findings::gather(asker, &self.without, &shown).await;
+            // Validators that have just started may yet begin to listen, and their links may yet come up.
+            let may_improve = match &findings {
+                Ok(findings) => !findings.cut_off().is_empty(),
+                Err(failure) => failure.is_unavailable(),
+            };
+            if !may_improve || began.elapsed() > self.net.timeout {
+                return Ok(findings?.with_receipts(asker, proofs).await.with_orders(asker).await);
             }
             sleep(DELIVERY_INTERVAL).await;
         }
