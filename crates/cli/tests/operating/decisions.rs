@@ -31,11 +31,12 @@ fn the_drafter_waits_for_a_slow_survivor() {
 #[test]
 fn a_decision_waits_for_validators_that_are_still_starting() {
     let mut doomed = Doomed::start();
-    doomed.recover(&ALL);
+    doomed.await_height(&doomed.pay(2)["height"]);
+    doomed.recover(&[0, 1, 2]);
     doomed.net.processes.kill_all();
     let submitter = doomed.net.folder.spawn("recover submit decision.json --timeout 100");
     std::thread::sleep(Duration::from_secs(10));
-    doomed.net.start_all();
+    (0..3).for_each(|its| doomed.net.processes.start(ValidatorId(its)).unwrap());
     assert_eq!(Ran::of(submitter).done()["status"], "recovered");
 }
 
