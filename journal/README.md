@@ -153,6 +153,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Telling a reader of the adapter's database from a writer](decisions/telling-a-reader-from-a-writer.md)
 - [Telling damage from a torn end](decisions/telling-damage-from-a-tear.md)
 - [Tests that can fail](decisions/tests-that-can-fail.md)
+- [The adapter checks every page that it reads](decisions/checking-every-page.md)
 - [The adapter](decisions/adapter.md)
 - [The archive](decisions/the-archive.md)
 - [The backstop](decisions/the-backstop.md)
@@ -453,6 +454,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A suspended survivor calls an undone payment settled](bugs/a-suspended-survivor.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A switch expires the payments of a client with a slow clock](bugs/a-slow-payer-at-a-switch.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A test that needed a feed to read ahead](bugs/a-test-that-needed-a-feed-to-read-ahead.md)
+- [A test's stall ended by itself](bugs/a-stall-that-ended-by-itself.md)
 - [A third bank made instant payments expire](bugs/a-third-bank-made-instant-payments-expire.md)
 - [A timeout of `Duration::MAX` panicked the caller](bugs/an-endless-timeout-panicked.md)
 - [A validator or an observer aborted while it stopped](bugs/an-abort-while-stopping.md)
