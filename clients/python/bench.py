@@ -1,8 +1,9 @@
-"""Times single payments from one process to a test network, and checks the balances afterwards.
+"""Times payments from one process to a test network, and checks the balances afterwards.
 
     python bench.py NET --in-flight 2000              as fast as it can
     python bench.py NET --rate 5000 --freeze PID      at a rate, with that validator's process stopped midway
     python bench.py NET --reads 10000                 balances of so many accounts, in place of payments
+    python bench.py NET --in-flight 20000 --list 500  so many in each call
 
 Nothing else may use the network meanwhile. A payment's time runs from when it was due, and includes signing.
 """
@@ -17,7 +18,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from switchyard import AsyncClient, Network, Transfer
+from switchyard import AsyncClient, Network, Submission, Transfer
 
 PAYERS = 200
 
@@ -32,20 +33,33 @@ async def measure(options: argparse.Namespace) -> dict[str, float]:
         async def balances() -> list[int]:
             return [account.balance for account in await client.accounts(range(max(PAYERS, options.reads)))]
 
+        def sign(due: float, place: int = 0) -> Submission:
+            payer, payee = int(random.random() * PAYERS), int(random.random() * PAYERS)
+            amount = int(random.random() * 1000) + 1
+            name = f"{began} {due} {place} {payee}" if options.named else None
+            gains[payer] -= amount
+            gains[payee] += amount
+            return client.sign(keys[payer], [Transfer(payer, payee, amount, "x" * (amount % 36))], name)
+
         async def pay(due: float) -> None:
-            payer, payee, amount = (int(random.random() * limit) for limit in (PAYERS, PAYERS, 1000))
-            name = f"{began} {due} {payee}" if options.named else None
-            transfer = Transfer(payer, payee, amount + 1, "x" * (amount % 36))
-            if not await client.submit(client.sign(keys[payer], [transfer], name)):
-                raise RuntimeError(f"{transfer} has not settled")
+            if options.list == 1:
+                has_settled = bool(await client.submit(sign(due)))
+            else:
+                has_settled = all(await client.submit_all(sign(due, place) for place in range(options.list)))
+            if not has_settled:
+                raise RuntimeError("a payment has not settled")
             waits.append(time.monotonic() - due)
-            gains[payer] -= transfer.amount
-            gains[payee] += transfer.amount
 
         async def read(due: float) -> None:
-            number = int(random.random() * options.reads)
-            if (await client.account(number)).balance != before[number]:
-                raise RuntimeError(f"account {number} has changed")
+            if options.list == 1:
+                number = int(random.random() * options.reads)
+                is_same = await client.balance(number, proved=not options.unproved) == before[number]
+            else:
+                numbers = random.choices(range(options.reads), k=options.list)
+                found = await client.balances(numbers, proved=not options.unproved)
+                is_same = list(found) == [before[number] for number in numbers]
+            if not is_same:
+                raise RuntimeError("a balance has changed")
             waits.append(time.monotonic() - due)
 
         call = read if options.reads else pay
@@ -62,10 +76,10 @@ async def measure(options: argparse.Namespace) -> dict[str, float]:
             )
         try:
             async with asyncio.TaskGroup() as tasks:
-                for _ in range(0 if options.rate else options.in_flight):
+                for _ in range(0 if options.rate else options.in_flight // options.list):
                     tasks.create_task(keep_calling())
-                for number in range(int(options.rate * options.seconds)):
-                    due = began + number / options.rate
+                for number in range(int(options.rate * options.seconds / options.list)):
+                    due = began + number * options.list / options.rate
                     if due > time.monotonic():
                         await asyncio.sleep(due - time.monotonic())
                     tasks.create_task(call(due))
@@ -78,8 +92,8 @@ async def measure(options: argparse.Namespace) -> dict[str, float]:
     waits.sort()
     shares = {"p50_ms": 0.5, "p99_ms": 0.99, "slowest_ms": 1.0}
     return {
-        "per_second": round(len(waits) / seconds),
-        "processor_us_each": round(1e6 * processor / len(waits)),
+        "per_second": round(len(waits) * options.list / seconds),
+        "processor_us_each": round(1e6 * processor / len(waits) / options.list),
         **{name: round(1000 * waits[int(share * (len(waits) - 1))]) for name, share in shares.items()},
     }
 
@@ -91,6 +105,8 @@ if __name__ == "__main__":
     parser.add_argument("--in-flight", type=int, default=2000)
     parser.add_argument("--rate", type=float, default=0)
     parser.add_argument("--reads", type=int, default=0, metavar="ACCOUNTS")
+    parser.add_argument("--list", type=int, default=1)
+    parser.add_argument("--unproved", action="store_true")
     parser.add_argument("--named", action="store_true")
     parser.add_argument("--validator", type=int, default=0)
     parser.add_argument("--freeze", type=int, metavar="PID")

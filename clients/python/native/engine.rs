@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 use switchyard_client::{Client, Error, HoldAnswer, Holder, Network, Options, Proofs};
 use switchyard_types::*;
 
@@ -192,6 +193,18 @@ impl Engine {
         self.call(|session| paying::submit(session, draft.into_signed()))
     }
 
+    /// `submit` for each, all at once and far more cheaply. Once all have ended, it returns their confirmations in order, or raises
+    /// the first error. With `return_exceptions`, each error takes its submission's place instead.
+    #[pyo3(signature = (submissions, *, return_exceptions=false))]
+    fn submit_all(&self, submissions: &Object, return_exceptions: bool) -> PyResult<Call> {
+        let drafts: Arc<[_]> =
+            each(submissions, |one| Ok(one.cast::<PySubmission>()?.get().draft().clone()))?.into();
+        drafts.first().into_iter().for_each(|first| self.meet(first.content().scope()));
+        self.call(
+            move |session| async move { Ok(paying::submit_all(session, drafts, return_exceptions).await) },
+        )
+    }
+
     /// Pays up to 2,000 lines, or gives an order, exactly once. After any error or crash, make the same call again.
     #[pyo3(signature = (key, lines, name, *, terms=None))]
     fn pay(&self, key: &PyKey, lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Call> {
@@ -325,6 +338,47 @@ impl Engine {
         self.call(move |session| async move {
             let status = session.client.payment_status(actor, id, proofs(proved)).await?;
             Ok(answer(move |py| values::payment_status(py, &status)))
+        })
+    }
+
+    /// `payment_status` for each pair of an actor and an id, in their order.
+    #[pyo3(signature = (payments, *, proved=true))]
+    fn payment_statuses(&self, payments: &Object, proved: bool) -> PyResult<Call> {
+        let query = |pair: &Object| {
+            let (actor, id): (Object, Object) =
+                pair.extract().map_err(|_| unfit(pair, "an actor and an id"))?;
+            Ok((account(&actor)?, SubmissionId(uuid(&id)?)))
+        };
+        let queries = each(payments, query)?;
+        queries.first().into_iter().for_each(|(actor, _)| self.meet(Scope::Account(*actor)));
+        self.call(move |session| async move {
+            let statuses = session.client.payment_statuses(&queries, proofs(proved)).await;
+            let statuses = statuses.into_iter().collect::<Result<Vec<_>, _>>()?;
+            Ok(answer(move |py| {
+                values::tuple(py, statuses.iter().map(|its| values::payment_status(py, its)))
+            }))
+        })
+    }
+
+    /// What the account can spend. It is as fresh as `account`, and costs far less.
+    #[pyo3(signature = (number, *, proved=true))]
+    fn balance(&self, number: &Object, proved: bool) -> PyResult<Call> {
+        let id = account(number)?;
+        self.meet(Scope::Account(id));
+        self.call(move |session| async move {
+            Ok(plain(session.client.latest_balance(id, proofs(proved)).await?.1))
+        })
+    }
+
+    /// `balance` for each, in their order. They may be of different heights.
+    #[pyo3(signature = (numbers, *, proved=true))]
+    fn balances(&self, numbers: &Object, proved: bool) -> PyResult<Call> {
+        let ids = each(numbers, account)?;
+        ids.first().into_iter().for_each(|first| self.meet(Scope::Account(*first)));
+        self.call(move |session| async move {
+            let balances = session.client.latest_balances(&ids, proofs(proved)).await;
+            let balances = balances.into_iter().map(|its| Ok(its?.1)).collect::<Result<Vec<_>, Error>>()?;
+            Ok(answer(move |py| PyTuple::new(py, balances).map(Bound::into_any)))
         })
     }
 

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use switchyard_client::*;
 use switchyard_types::*;
+use tokio::task::JoinSet;
 
 use crate::Object;
 use crate::arguments::*;
@@ -15,8 +17,11 @@ use crate::errors::{already_final, exception, failure};
 use crate::lines::action;
 use crate::network::PyKey;
 use crate::session::Session;
-use crate::submission::{self, PySubmission};
+use crate::submission::{self, Draft, PySubmission};
 use crate::values::{self, class};
+
+/// One task signs and submits so many of a list.
+const DRAFTS_PER_TASK: usize = 24;
 
 pub fn job(lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Job> {
     let Terms { generation: since, after, not_after, fence } = submission::terms(terms)?;
@@ -135,6 +140,33 @@ pub async fn submit(session: Arc<Session>, submission: Submission) -> Result<Ans
     let detail =
         format!("{error}. Some of its lines are final: `pay_list` finishes the job and gives its results");
     Ok(answer(move |py| Err(PyErr::from_value(class!(py, Unanswered).call1((detail, cause.name()))?))))
+}
+
+/// [`submit`] for each, on all of the runtime's threads. The answer comes once all have ended.
+pub async fn submit_all(session: Arc<Session>, drafts: Arc<[Draft]>, return_exceptions: bool) -> Answer {
+    let mut tasks = JoinSet::new();
+    for first in (0..drafts.len()).step_by(DRAFTS_PER_TASK) {
+        let (session, drafts) = (session.clone(), drafts.clone());
+        tasks.spawn(async move {
+            let one = |draft: &Draft| {
+                let signed = draft.clone().into_signed();
+                session.clone().persist(|session| submit(session, signed))
+            };
+            let calls = Vec::from_iter(drafts[first..].iter().take(DRAFTS_PER_TASK).map(one));
+            (first, join_all(calls).await)
+        });
+    }
+    let mut parts = tasks.join_all().await;
+    parts.sort_unstable_by_key(|(first, _)| *first);
+    answer(move |py| {
+        let object = |answer: Answer| match answer(py) {
+            Err(error) if return_exceptions && error.is_instance(py, class!(py, Error)) => {
+                error.into_bound_py_any(py)
+            }
+            object => object,
+        };
+        values::tuple(py, parts.into_iter().flat_map(|(_, answers)| answers).map(object))
+    })
 }
 
 async fn first_use(client: &Client, scope: Scope, label: &str) -> Result<Option<FirstUse>, Error> {

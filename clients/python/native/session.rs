@@ -42,30 +42,35 @@ impl Session {
 
     /// A Rust read ends once every validator is down or behind. A Python call begins again until its timeout, so that a
     /// program rides out a restart. Nothing has been sent in either case.
+    pub async fn persist<F>(self: Arc<Self>, work: impl FnOnce(Arc<Self>) -> F + Clone) -> Answer
+    where
+        F: Future<Output = Result<Answer, Error>>,
+    {
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            // The future is large, so the runtime's thread allocates it, and not Python's.
+            match Box::pin(work.clone()(self.clone())).await {
+                Err(Error::Behind { .. } | Error::Unavailable { .. })
+                    if Instant::now() + PAUSE < deadline => {}
+                answer => return answer.unwrap_or_else(failure),
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// It [persists](Self::persist) until the session is closed.
     pub fn call<F>(self: Arc<Self>, work: impl FnOnce(Arc<Self>) -> F + Clone + Send + 'static) -> Call
     where
         F: Future<Output = Result<Answer, Error>> + Send,
     {
         let mut is_closed = self.is_closed.subscribe();
-        let persist = async move {
-            let deadline = Instant::now() + self.timeout;
-            loop {
-                // The future is large, so the runtime's thread allocates it, and not Python's.
-                match Box::pin(work.clone()(self.clone())).await {
-                    Err(Error::Behind { .. } | Error::Unavailable { .. })
-                        if Instant::now() + PAUSE < deadline => {}
-                    answer => return answer.unwrap_or_else(failure),
-                }
-                sleep(PAUSE).await;
-            }
-        };
         Call::new(async move {
             tokio::select! {
                 biased;
                 Ok(_) = is_closed.wait_for(|is_closed| *is_closed) => {
                     failure(Error::Unavailable { detail: "the client was closed during the call".into() })
                 }
-                answer = persist => answer,
+                answer = self.persist(work) => answer,
             }
         })
     }

@@ -11,7 +11,7 @@ from functools import partial
 import pytest
 from networks import Cluster, pay
 
-from switchyard import AsyncClient, Client, Network, Transfer, check_receipt
+from switchyard import AsyncClient, Client, Network, Refused, Transfer, check_receipt
 
 
 @pytest.mark.parametrize("harm", [signal.SIGSTOP, signal.SIGKILL])
@@ -38,6 +38,31 @@ def test_thousands_in_flight_settle_once_although_their_validator_fails(cluster:
             assert len(places) == (await client.latest_account(1)).balance - 10**9 == payers * rounds
 
     asyncio.run(scenario())
+
+
+def test_lists_of_submissions_and_reads_keep_their_order_and_no_error_hides_a_result(cluster: Cluster) -> None:
+    network = cluster.network
+    with Client(network) as client:
+        signed = [pay(client, network, Transfer(number % 4, 5, number + 1)) for number in range(600)]
+        unsent = pay(client, network, Transfer(0, 5, 1))
+        rent = [client.sign(network.genesis.test_account_key(6), Transfer(6, 7, one), "rent") for one in (1, 2)]
+        assert client.submit(rent[0])
+        with pytest.raises(Refused, match="conflict"):
+            client.submit_all([rent[1], *signed])
+        assert client.balance(5) == client.account(5).balance == 10**9 + sum(range(601))
+
+        conflict, *paid = client.submit_all([rent[1], *signed], return_exceptions=True)
+        assert isinstance(conflict, Refused)
+        assert [check_receipt(network.genesis, one.receipt).submission for one in paid] == signed
+        numbers = [5, 0, 7, 3, 5] * 100
+        asked = [(number % 4, one.content.id) for number, one in enumerate(signed)] + [(0, unsent.content.id)]
+        for proved in (True, False):
+            assert client.balances(numbers, proved=proved) == tuple(one.balance for one in client.accounts(numbers))
+            places = [(one.height, one.index) for one in client.payment_statuses(asked, proved=proved)]
+            assert places == [(one.height, one.index) for one in paid] + [(None, None)]
+            with pytest.raises(Refused, match="not_found"):
+                client.balances([0, 10**9], proved=proved)
+        assert (client.submit_all([]), client.balances([]), client.payment_statuses([])) == ((), (), ())
 
 
 @pytest.mark.parametrize("has_answered", [False, True])

@@ -2,12 +2,14 @@
 
 mod member_accounts;
 mod movements_digest;
+mod outcomes_digest;
 mod refusal;
 mod short;
 mod testimony;
 
 tonic::include_proto!("switchyard.v1");
 
+pub use outcomes_digest::OutcomesDigest;
 pub use refusal::{AWAITS_CLOCKS, ID_STILL_OPEN, ask_by};
 pub use short::{Lengthener, Shortener};
 pub use testimony::Witness;
@@ -26,6 +28,8 @@ pub const STREAM_FINALITIES_KEPT: usize = 256;
 pub const PULSES_HEADER: &str = "switchyard-pulses";
 /// The header of a stream of submissions that asks for [`answer::Result::ShortInclusion`].
 pub const SHORT_INCLUSIONS_HEADER: &str = "switchyard-short-inclusions";
+/// The header of a stream of submissions that asks for [`Answers::joint_answers`].
+pub const JOINT_ANSWERS_HEADER: &str = "switchyard-joint-answers";
 /// The header of a stream of submissions that asks for [`Answers::credit`] and [`Answers::height`].
 pub const CREDIT_HEADER: &str = "switchyard-credit";
 /// The credit that a stream has before its first message.

@@ -15,6 +15,7 @@ use switchyard_types::*;
 use tokio::time::{Instant, timeout_at};
 
 use crate::absent::Dispensable;
+use crate::balances::BalanceReads;
 use crate::chain::Chain;
 use crate::channel::Channels;
 use crate::distances::Distances;
@@ -92,6 +93,7 @@ pub(crate) struct Shared {
     pub standing: Standing,
     pub looks: Arc<Looks>,
     pub latest: LatestReads,
+    pub balances: BalanceReads,
     pub statuses: StatusReads,
     pub names: NameReads,
     pub names_for_payments: NameReads,
@@ -155,6 +157,7 @@ impl Client {
             standing: Standing::default(),
             looks: Arc::default(),
             latest: LatestReads::default(),
+            balances: BalanceReads::default(),
             statuses: StatusReads::default(),
             names: NameReads::default(),
             names_for_payments: NameReads::default(),
@@ -189,6 +192,14 @@ impl Client {
     pub fn separate(&self) -> Result<Self, Error> {
         let options = Options { only: self.only, timeout: self.shared.timeout };
         Ok(Self::new(self.network().clone(), options)?.with_timeout(self.timeout))
+    }
+
+    /// As [`Self::separate`], but the two share what they prove, so each certificate is checked once. It suits a client for
+    /// each thread.
+    pub fn sibling(&self) -> Result<Self, Error> {
+        let options = Options { only: self.only, timeout: self.shared.timeout };
+        Ok(Self::proving(self.shared.chain.clone(), self.network().clone(), options)?
+            .with_timeout(self.timeout))
     }
 
     /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.

@@ -116,7 +116,7 @@ impl Client {
     }
 }
 
-fn distinct(mut ids: Vec<AccountId>) -> Arc<[AccountId]> {
+pub(crate) fn distinct(mut ids: Vec<AccountId>) -> Arc<[AccountId]> {
     ids.sort_unstable();
     ids.dedup();
     ids.into()

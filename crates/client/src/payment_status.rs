@@ -6,17 +6,20 @@
 //! 3. Whatever else the validators cannot tell from memory is looked up as a receipt.
 //! 4. Only a block ends an id's window, so an idle network is asked for one.
 //!
-//! With `Proofs::Skipped`, a validator that stands in for the trusted one has its proofs checked as usual. A client knows the
-//! members of only the genesis's accounts, so a reader of later accounts chooses its validator with `starting_at`.
+//! With `Proofs::Skipped`, a validator that stands in for the trusted one has its proofs checked as usual, or else has
+//! [witnesses](crate::vouching). A client knows the members of only the genesis's accounts, so a reader of later accounts chooses its validator with `starting_at`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use switchyard_api::question::Call;
-use switchyard_api::{Cause, Finding, OutcomesReply, OutcomesRequest, READ_OUTCOMES_MAX, checked_by_client};
+use switchyard_api::{
+    Cause, Finding, OutcomesDigest, OutcomesReply, OutcomesRequest, READ_OUTCOMES_MAX, checked_by_client,
+};
 use switchyard_types::*;
 
+use crate::grouping::fill_in;
 use crate::link::Link;
 use crate::race::{Kind, Load, Plan, Verdict};
 use crate::setback::{Setback, decode, undecodable};
@@ -57,7 +60,7 @@ type Statuses = Vec<Option<PaymentStatus>>;
 
 #[derive(Default)]
 pub(crate) struct StatusReads {
-    unproved: Sharing<Query, Found, READ_OUTCOMES_MAX>,
+    unproved: Sharing<Query, Found, READ_OUTCOMES_MAX, READ_OUTCOMES_MAX>,
     proved: Sharing<Query, Found, READ_OUTCOMES_MAX>,
     witnessed: Sharing<Query, Found>,
 }
@@ -87,42 +90,72 @@ impl Client {
         id: SubmissionId,
         proofs: Proofs,
     ) -> Result<PaymentStatus, Error> {
-        let end = id.time() + limits::ID_LATE_MAX + Duration::from_micros(1);
-        let is_overdue = crate::now() > end;
-        let status = self.status_so_far(actor, id, proofs).await?;
-        if status != PaymentStatus::Pending || !is_overdue {
+        let (query, began) = ((actor, id), crate::now());
+        let prefer = self.validator_for(Scope::Account(actor));
+        let first = self.shared_statuses(prefer, &[query], proofs).await?.of(query);
+        match first {
+            Some(status) if is_conclusive(&status, id, began) => Ok(status),
+            first => Box::pin(self.conclude_status(query, first, began)).await,
+        }
+    }
+
+    /// [`Self::payment_status`] for each of any number of actors and ids, in their order.
+    pub async fn payment_statuses(
+        &self,
+        queries: &[(AccountId, SubmissionId)],
+        proofs: Proofs,
+    ) -> Vec<Result<PaymentStatus, Error>> {
+        let read = |prefer, queries: Vec<Query>| async move {
+            let began = crate::now();
+            let shared = match self.shared_statuses(prefer, &queries, proofs).await {
+                Ok(shared) => shared,
+                Err(error) => return vec![Err(error); queries.len()],
+            };
+            let first =
+                |query: &Query| shared.of(*query).filter(|its| is_conclusive(its, query.1, began)).map(Ok);
+            let rest = |place: usize| self.conclude_status(queries[place], shared.of(queries[place]), began);
+            fill_in(queries.iter().map(first).collect(), rest).await
+        };
+        self.read_in_parts(queries, |(actor, _)| *actor, read).await
+    }
+
+    /// Rule 1.
+    async fn shared_statuses(
+        &self,
+        prefer: Option<ValidatorId>,
+        queries: &[Query],
+        proofs: Proofs,
+    ) -> Result<Arc<Found>, Error> {
+        let reads = &self.shared.statuses;
+        match proofs {
+            Proofs::Skipped => reads.unproved.join(self, prefer, queries, request_word).await,
+            Proofs::Checked | Proofs::Witnessed => {
+                reads.proved.join(self, prefer, queries, request_proofs).await
+            }
+        }
+    }
+
+    /// Rules 2 to 4, after the `first` answer to a call that `began` then.
+    async fn conclude_status(
+        &self,
+        query: Query,
+        first: Option<PaymentStatus>,
+        began: Timestamp,
+    ) -> Result<PaymentStatus, Error> {
+        let status = match if first.is_some() { first } else { self.witnessed_status(query).await? } {
+            Some(status) => status,
+            None => Box::pin(self.status_by_receipt(query)).await?,
+        };
+        if is_conclusive(&status, query.1, began) {
             return Ok(status);
         }
         Box::pin(async {
-            match self.with_timeout(self.timeout.min(CLOSING_WAIT_MAX)).close_period(end).await {
-                Ok(_) => self.status_by_receipt((actor, id)).await,
+            match self.with_timeout(self.timeout.min(CLOSING_WAIT_MAX)).close_period(end_of(query.1)).await {
+                Ok(_) => self.status_by_receipt(query).await,
                 Err(_) => Ok(PaymentStatus::Pending),
             }
         })
         .await
-    }
-
-    async fn status_so_far(
-        &self,
-        actor: AccountId,
-        id: SubmissionId,
-        proofs: Proofs,
-    ) -> Result<PaymentStatus, Error> {
-        let (reads, query, prefer) =
-            (&self.shared.statuses, (actor, id), self.validator_for(Scope::Account(actor)));
-        let first = match proofs {
-            Proofs::Skipped => reads.unproved.join(self, prefer, &[query], request_word).await?,
-            Proofs::Checked | Proofs::Witnessed => {
-                reads.proved.join(self, prefer, &[query], request_proofs).await?
-            }
-        };
-        if let Some(status) = first.of(query) {
-            return Ok(status);
-        }
-        match self.witnessed_status(query).await? {
-            Some(status) => Ok(status),
-            None => Box::pin(self.status_by_receipt(query)).await,
-        }
     }
 
     /// Rule 2. None if a witness cannot tell.
@@ -155,6 +188,16 @@ impl Client {
     }
 }
 
+/// The first time at which no block can take `id`.
+fn end_of(id: SubmissionId) -> Timestamp {
+    id.time() + limits::ID_LATE_MAX + Duration::from_micros(1)
+}
+
+/// What is pending may have expired, if its window had passed when the call `began`.
+fn is_conclusive(status: &PaymentStatus, id: SubmissionId, began: Timestamp) -> bool {
+    *status != PaymentStatus::Pending || began <= end_of(id)
+}
+
 /// The client for so many queries, the validator that they prefer, and each of them once.
 fn prepare(client: &Client, mut queries: Vec<Query>) -> (Client, Option<ValidatorId>, Arc<[Query]>) {
     let prefer = client.validator_for(Scope::Account(queries[0].0));
@@ -166,16 +209,27 @@ fn prepare(client: &Client, mut queries: Vec<Query>) -> (Client, Option<Validato
 fn request_for(queries: &[Query], with_proofs: bool, with_finalities: bool) -> OutcomesRequest {
     let ids: Vec<_> = queries.iter().map(|(_, id)| id.0).collect();
     let accounts = queries.iter().map(|(actor, _)| actor.0).collect();
-    OutcomesRequest { accounts, ids: ids.into_flattened().into(), with_proofs, with_finalities }
+    OutcomesRequest {
+        accounts,
+        ids: ids.into_flattened().into(),
+        with_proofs,
+        with_finalities,
+        ..Default::default()
+    }
 }
 
 async fn request_word(client: Client, queries: Vec<Query>) -> Result<Found, Error> {
     let (client, prefer, queries) = prepare(&client, queries);
     let ask = |link: Arc<Link>| {
         let (is_trusted, queries) = (client.takes_word_of(link.validator, prefer), queries.clone());
-        let network = *client.network_id();
+        let (client, network) = (client.clone(), *client.network_id());
         async move {
             if !is_trusted {
+                if client.prefers_witnesses(&link, queries.len())
+                    && let Some(agreed) = Box::pin(ask_witnesses(&client, &link, &queries)).await?
+                {
+                    return Ok((agreed, is_trusted));
+                }
                 return Ok((Box::pin(ask_for_proofs(link, queries)).await?, is_trusted));
             }
             let reply =
@@ -231,6 +285,41 @@ async fn request_witnesses(client: Client, queries: Vec<Query>) -> Result<Found,
     };
     let statuses = client.standing(prefer, race).await?;
     Ok(Found { queries, statuses })
+}
+
+/// What the `stand_in` finds final, if the witnesses have those very outcomes at those places.
+async fn ask_witnesses(
+    client: &Client,
+    stand_in: &Link,
+    queries: &[Query],
+) -> Result<Option<Statuses>, Setback> {
+    let request = checked_by_client(request_for(queries, false, false));
+    let reply = stand_in.api.clone().get_outcomes(request).await?.into_inner();
+    let findings = findings(queries, &reply)?;
+    let if_final = |finding| Ok(claimed(finding)?.filter(|status| *status != PaymentStatus::Pending));
+    let statuses: Statuses = findings.iter().map(if_final).collect::<Result<_, Setback>>()?;
+    let mut finals = Vec::from_iter(statuses.iter().enumerate().filter_map(|(place, status)| match status {
+        Some(PaymentStatus::Final { height, index, outcomes }) => {
+            Some((height.0, *index, outcomes.len(), place))
+        }
+        _ => None,
+    }));
+    finals.sort_unstable();
+    let (mut request, mut digest, mut last) = (OutcomesRequest::default(), OutcomesDigest::default(), 0);
+    for (height, index, lines, place) in finals {
+        let (actor, id) = queries[place];
+        request.height_steps.push(height - std::mem::replace(&mut last, height));
+        request.indexes.push(index);
+        digest.add(&encode(&(Scope::Account(actor), id)), lines as u32, &findings[place].outcomes);
+    }
+    if request.indexes.is_empty() {
+        return Ok(Some(statuses));
+    }
+    let word = |reply: OutcomesReply| Some(reply.digest).filter(|digest| !digest.is_empty());
+    match client.agreed_word(stand_in.validator, Call::GetOutcomes(request), word).await {
+        Some(agreed) if agreed != digest.finish() => Err(Setback::unreachable("the witnesses contradict it")),
+        agreed => Ok(agreed.map(|_| statuses)),
+    }
 }
 
 /// Only what is proved. A certificate is several times as long as an inclusion, so they are fetched only for the blocks whose

@@ -24,8 +24,8 @@ const REQUESTS_PER_ROUND_TRIP: u32 = 4;
 const SPACING_MAX: Duration = Duration::from_millis(50);
 /// Until an answer has shown the round trip. Without it, each call of a first burst would leave by itself.
 const SPACING_FIRST: Duration = Duration::from_millis(5);
-/// A request takes no further calls once it asks for this much, unless it must wait for its turn anyway.
-const ITEMS_AMPLE: usize = 256;
+/// By default, a request takes no further calls once it asks for this much, unless it must wait for its turn anyway.
+pub(crate) const ITEMS_AMPLE: usize = 256;
 /// Balances and statuses, with proofs and without, share what one connection may have in flight.
 const IN_FLIGHT_MAX: usize = READS_IN_FLIGHT_MAX / 4;
 /// Most calls end sooner, and so need no timer of their own. A request that has not left by then takes no further calls.
@@ -39,8 +39,10 @@ const GATHERING_REST: Duration = Duration::from_millis(50);
 
 /// The calls ask for items of type `Q`, and share an answer of type `A`. They share only if they prefer the same
 /// validator, and a client that is bound to one shares only with its like. A request that waits for its turn takes
-/// calls until it has `FULL` items.
-pub(crate) struct Sharing<Q, A, const FULL: usize = ITEMS_AMPLE>(Arc<Mutex<Lanes<Q, A>>>);
+/// calls until it has `FULL` items, and any other until it has `AMPLE`.
+pub(crate) struct Sharing<Q, A, const FULL: usize = ITEMS_AMPLE, const AMPLE: usize = ITEMS_AMPLE>(
+    Arc<Mutex<Lanes<Q, A>>>,
+);
 
 type Lanes<Q, A> = HashMap<Key, Lane<Q, A>>;
 /// The only validator, and the preferred one.
@@ -94,13 +96,15 @@ struct Request<Q, A> {
     answer: watch::Sender<Progress<A>>,
 }
 
-impl<Q, A, const FULL: usize> Default for Sharing<Q, A, FULL> {
+impl<Q, A, const FULL: usize, const AMPLE: usize> Default for Sharing<Q, A, FULL, AMPLE> {
     fn default() -> Self {
         Self(Arc::default())
     }
 }
 
-impl<Q: Clone + Send + 'static, A: Send + Sync + 'static, const FULL: usize> Sharing<Q, A, FULL> {
+impl<Q: Clone + Send + 'static, A: Send + Sync + 'static, const FULL: usize, const AMPLE: usize>
+    Sharing<Q, A, FULL, AMPLE>
+{
     /// The answer to a request for `items` and perhaps for others. The `ask` of its first call makes it.
     pub async fn join<F>(
         &self,
@@ -115,7 +119,7 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static, const FULL: usize> Sha
         let (request, mut answers) = {
             let (lanes, key) = (&mut *self.0.lock(), key_for(client, prefer));
             let lane = lanes.entry(key).or_insert_with(Lane::new);
-            let ample = if Arc::strong_count(&lane.turns) > 1 + IN_FLIGHT_MAX { FULL } else { ITEMS_AMPLE };
+            let ample = if Arc::strong_count(&lane.turns) > 1 + IN_FLIGHT_MAX { FULL } else { AMPLE };
             let is_full = lane.open.take_if(|open| open.items.lock().len() + items.len() > ample).is_some();
             if lane.open.is_none() && !is_full {
                 lane.leaves_at = Instant::now().max(lane.leaves_at + lane.spacing);

@@ -55,7 +55,7 @@ impl<T, A> Dispatcher<T, A> {
             self.patience.record(now, wait);
             self.peer(validator).record_wait(wait);
         }
-        if signs.is_draining || signs.is_slow && self.has_near_stand_in(validator) {
+        if signs.is_draining || signs.is_slow && self.near_stand_ins(validator).next().is_some() {
             self.peer(validator).record_probe(false);
             if self.peer(validator).suspect(now, !signs.is_draining) {
                 self.steer_all(now, None);

@@ -22,6 +22,8 @@ const REVIEWS_LOST_MAX: u32 = 2;
 /// The first stand-ins are the next by number among the best, so that all of a member's clients choose the same. Any later one
 /// is drawn by chance, or liars could line up behind each other.
 const STAND_INS_BY_NUMBER: u32 = 3;
+/// With fewer submissions open at a validator, its lag is not worth the calls that would show it.
+const WATCHED_SUBMISSIONS_MIN: usize = 16;
 
 /// What speaks against a validator, the gravest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +75,8 @@ impl<T, A> Dispatcher<T, A> {
         }
     }
 
-    pub(crate) fn is_sound(&self, validator: ValidatorId) -> bool {
+    /// Whether it has a seat, and is no suspect.
+    pub fn is_sound(&self, validator: ValidatorId) -> bool {
         self.committee.has(validator) && self.peers.get(&validator).is_none_or(|peer| !peer.is_suspected)
     }
 
@@ -166,12 +169,30 @@ impl<T, A> Dispatcher<T, A> {
         (Doubts { may_be_lost, is_quiet, evidence }, wait)
     }
 
-    /// A validator that calls itself slow is left only for one that is known to be about as near.
-    pub(crate) fn has_near_stand_in(&self, slow: ValidatorId) -> bool {
+    /// A validator that is merely slow is left only for one of these, which are known to be about as near.
+    pub(crate) fn near_stand_ins(&self, slow: ValidatorId) -> impl Iterator<Item = ValidatorId> {
         let distance = |validator| self.peers.get(&validator)?.distance;
-        let Some(reach) = distance(slow).map(|round_trip| round_trip + EQUAL_WAITS / 2) else { return false };
-        let is_near = |other| distance(other).is_some_and(|its| its <= reach);
-        self.committee.validators().any(|other| other != slow && self.is_sound(other) && is_near(other))
+        let reach = distance(slow).map(|round_trip| round_trip + EQUAL_WAITS / 2);
+        let is_near = move |other| distance(other).is_some_and(|its| Some(its) <= reach);
+        self.committee
+            .validators()
+            .filter(move |other| *other != slow && self.is_sound(*other) && is_near(*other))
+    }
+
+    /// With whom to compare the height of `target` at this `turn`, if many free submissions go there.
+    pub fn near_rival(&self, target: ValidatorId, turn: usize) -> Option<ValidatorId> {
+        let is_loaded = self.is_sound(target)
+            && self.routes.iter().any(|(key, route)| !key.is_bound && route.target == target)
+            && self.held_by(target).nth(WATCHED_SUBMISSIONS_MIN - 1).is_some();
+        let rivals = is_loaded.then(|| Vec::from_iter(self.near_stand_ins(target)))?;
+        rivals.get(turn.checked_rem(rivals.len())?).copied()
+    }
+
+    /// The driver has proof that `late` is well behind `rival`. What it has been sent stays there.
+    pub fn on_lag(&mut self, now: Duration, late: ValidatorId, rival: ValidatorId) {
+        if self.peer(late).suspect(now, true) {
+            self.steer_all(now, Some(rival));
+        }
     }
 
     /// Now and then, a new submission's absent `home` gets a spare copy, and so does a rival of its `stand_in`.

@@ -22,7 +22,39 @@ fn node_above(table: Table, cell: u32, level: usize) -> u64 {
     (table as u64) << 40 | (level as u64) << 32 | (cell as usize / table.leaf_cells()) as u64 >> (2 * level)
 }
 
+/// The part of a cell's `proof` that has not been `shown`, if there is any.
+fn unshown(shown: &mut BTreeSet<u64>, table: Table, cell: u32, proof: LeafProof) -> Option<LeafProof> {
+    let LeafProof { leaf, mut path } = proof;
+    path.truncate(
+        (0..=Table::DEPTH).take_while(|level| shown.insert(node_above(table, cell, *level))).last()?,
+    );
+    Some(LeafProof::new(leaf, path))
+}
+
 impl AccountsProof {
+    /// One that shows only what each account can spend. It takes the true proof of each one's cell among the balances.
+    pub fn of_balances(
+        summary: StateSummary,
+        proofs: impl IntoIterator<Item = (AccountId, LeafProof)>,
+    ) -> Self {
+        let mut shown = BTreeSet::new();
+        let leaves =
+            proofs.into_iter().filter_map(|(id, proof)| unshown(&mut shown, Table::Balances, id.0, proof));
+        Self { summary, leaves: leaves.collect() }
+    }
+
+    /// For one [of balances](Self::of_balances), as [`Self::check`]. All the `accounts` must exist.
+    pub fn check_balances(&self, accounts: &[AccountId], header: &Header) -> Result<Vec<u64>, ProofError> {
+        let (leaves, families) = Default::default();
+        let mut shown = Shown { summary: &self.summary, rest: &self.leaves, leaves, families };
+        let balance = |id: &AccountId| {
+            let cell = shown.cell(Table::Balances, id.0).filter(|_| id.0 < self.summary.accounts)?;
+            Some(u64::from_le_bytes(cell.try_into().ok()?))
+        };
+        let balances: Option<Vec<_>> = accounts.iter().map(balance).collect();
+        against(header, self.summary.root(), balances.filter(|_| shown.rest.is_empty()))
+    }
+
     /// Joins true proofs of one state. None if there is no proof, or one is of an earlier version.
     pub fn join(proofs: impl IntoIterator<Item = (AccountId, AccountProof)>) -> Option<Self> {
         let (mut common, mut joined, mut shown) = (None, Vec::new(), BTreeSet::new());
@@ -30,14 +62,9 @@ impl AccountsProof {
             let AccountProof::Tables { summary, leaves } = proof else { return None };
             let mut leaves = leaves.into_iter();
             let read = |table: Table, number, cell: &mut [u8]| {
-                let LeafProof { leaf, mut path } = leaves.next().ok_or(())?;
-                cell.copy_from_slice(table.cell_in(&leaf, number).ok_or(())?);
-                let new =
-                    (0..=Table::DEPTH).take_while(|level| shown.insert(node_above(table, number, *level)));
-                if let Some(steps) = new.last() {
-                    path.truncate(steps);
-                    joined.push(LeafProof::new(leaf, path));
-                }
+                let proof = leaves.next().ok_or(())?;
+                cell.copy_from_slice(table.cell_in(&proof.leaf, number).ok_or(())?);
+                joined.extend(unshown(&mut shown, table, number, proof));
                 Ok::<_, ()>(())
             };
             (id.0 < summary.accounts).then(|| Account::from_tables(id, read)).transpose().ok()?;

@@ -79,10 +79,14 @@ impl Leaves {
         self.leaves.len() as u32
     }
 
-    pub fn into_tree(mut self) -> MerkleTree {
+    pub fn into_tree(self) -> MerkleTree {
+        MerkleTree::new(self.into_digests())
+    }
+
+    pub(crate) fn into_digests(mut self) -> Vec<Digest> {
         self.hash_entries();
         self.hash_lists();
-        MerkleTree::new(self.leaves)
+        self.leaves
     }
 
     fn hash_entries(&mut self) {

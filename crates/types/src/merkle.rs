@@ -18,7 +18,7 @@ fn parent(left: &Digest, right: &Digest) -> Digest {
 }
 
 /// The next level of several trees at once. Their `nodes` lie end to end, and `widths` says how many each has.
-fn parents(mut nodes: &[Digest], widths: &[usize]) -> Vec<Digest> {
+pub(crate) fn parents(mut nodes: &[Digest], widths: &[usize]) -> Vec<Digest> {
     let (mut pairs, mut places) = (Vec::with_capacity(nodes.len()), Vec::with_capacity(nodes.len() / 2));
     let mut parents = Vec::with_capacity(nodes.len() / 2 + widths.len());
     for width in widths {

@@ -127,7 +127,7 @@ pub(crate) fn check_leaf(
 }
 
 /// `root` gives the root to which a path leads in a tree of so many leaves.
-fn check_root(
+pub(crate) fn check_root(
     finality: &Verified<Finality>,
     height: Height,
     id: SubmissionId,

@@ -2,6 +2,8 @@
 //! sockets and its clock, and checks the answers.
 
 mod calls;
+mod joint;
+mod lag;
 mod reading;
 
 use std::collections::BTreeMap;
@@ -13,8 +15,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use switchyard_api::{Cause, REQUEST_BYTES_MAX, Submissions};
 use switchyard_dispatch::{Dispatcher, Effect, End, Id, Request, Sent};
-use switchyard_types::{GenerationMark, ValidatorId};
-use tokio::sync::oneshot;
+use switchyard_types::{GenerationMark, ValidatorId, ValidatorSet};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 
@@ -37,8 +39,24 @@ pub(crate) struct Ended {
     pub has_left: bool,
 }
 
+/// Who is told of a submission's end.
+pub(crate) enum Waiter {
+    Call(oneshot::Sender<Ended>),
+    /// One that has many, with its key for this one.
+    Pipeline(mpsc::UnboundedSender<(usize, Ended)>, usize),
+}
+
+impl Waiter {
+    fn tell(self, ended: Ended) {
+        match self {
+            Self::Call(call) => drop(call.send(ended)),
+            Self::Pipeline(pipeline, key) => drop(pipeline.send((key, ended))),
+        }
+    }
+}
+
 struct Tag {
-    ended: oneshot::Sender<Ended>,
+    waiter: Waiter,
     /// The submission is recalled once this is not the newest generation.
     generation: Option<GenerationMark>,
 }
@@ -71,6 +89,8 @@ struct State {
     opened: u64,
     /// Why each validator's stream last ended, and when.
     failures: BTreeMap<ValidatorId, (Instant, Setback)>,
+    /// Those whose [lag] is being watched.
+    watched: ValidatorSet,
     timer: Option<AbortHandle>,
     is_closed: bool,
 }
@@ -96,6 +116,7 @@ impl Streams {
             running: BTreeMap::new(),
             opened: 0,
             failures: BTreeMap::new(),
+            watched: ValidatorSet::default(),
             timer: None,
             is_closed: false,
         };
@@ -105,15 +126,27 @@ impl Streams {
     /// Requests for one validator reach it in the order of these calls.
     pub fn send(self: &Arc<Self>, request: Request, generation: Option<GenerationMark>) -> Ticket {
         let (sender, ended) = oneshot::channel();
-        let id = self.step(|state, now| {
+        Ticket { streams: self.clone(), id: self.begin(request, generation, Waiter::Call(sender)), ended }
+    }
+
+    /// None if the client has closed.
+    pub fn begin(
+        self: &Arc<Self>,
+        request: Request,
+        generation: Option<GenerationMark>,
+        waiter: Waiter,
+    ) -> Option<Id> {
+        self.step(|state, now| {
             if state.timer.is_none() {
                 self.refresh(state, now);
                 state.timer = Some(self.channels.runtime.spawn(self.clone().keep_time()).abort_handle());
             }
-            let tag = Tag { ended: sender, generation };
-            (!state.is_closed).then(|| state.dispatcher.submit(now, request, tag))
-        });
-        Ticket { streams: self.clone(), id, ended }
+            (!state.is_closed).then(|| state.dispatcher.submit(now, request, Tag { waiter, generation }))
+        })
+    }
+
+    pub fn cancel(&self, id: Id) {
+        self.state.lock().dispatcher.cancel(id);
     }
 
     /// Opens the stream to `validator` ahead of its first submission.
@@ -159,7 +192,7 @@ impl Streams {
         let result = call(&mut state, self.began.elapsed());
         while let Some(effect) = state.dispatcher.next_effect() {
             match effect {
-                Effect::Ended { tag, end, has_left } => ends.push((tag.ended, Ended { end, has_left })),
+                Effect::Ended { tag, end, has_left } => ends.push((tag.waiter, Ended { end, has_left })),
                 _ if state.is_closed => {}
                 Effect::Send(validator) => writers.extend(self.running(&mut state, validator).writer.take()),
                 Effect::Call { silent, others, needs_pulse, within } => {
@@ -169,7 +202,7 @@ impl Streams {
         }
         drop(state);
         writers.into_iter().for_each(Waker::wake);
-        ends.into_iter().for_each(|(sender, ended)| drop(sender.send(ended)));
+        ends.into_iter().for_each(|(waiter, ended)| waiter.tell(ended));
         result
     }
 
@@ -253,6 +286,12 @@ impl Streams {
                     state.dispatcher.recall(|tag| tag.generation.is_some_and(|mark| mark != newest));
                 }
                 state.dispatcher.on_timer(now);
+                for &target in state.running.keys() {
+                    if !state.watched.contains(target) && state.dispatcher.near_rival(target, 0).is_some() {
+                        state.watched.insert(target);
+                        self.channels.runtime.spawn(self.clone().watch_lag(target));
+                    }
+                }
                 next(state)
             });
         }
@@ -296,7 +335,7 @@ impl Future for Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         if let Some(id) = self.id {
-            self.streams.state.lock().dispatcher.cancel(id);
+            self.streams.cancel(id);
         }
     }
 }

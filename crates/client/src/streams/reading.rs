@@ -8,15 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::Stream;
 use switchyard_api::{
-    AWAITS_CLOCKS, Answers, CREDIT_HEADER, Cause, Lengthener, PULSES_HEADER, SHORT_INCLUSIONS_HEADER,
-    STREAM_FINALITIES_KEPT, Submissions, answer,
+    AWAITS_CLOCKS, Answers, CREDIT_HEADER, Cause, JOINT_ANSWERS_HEADER, JointAnswer, Lengthener,
+    PULSES_HEADER, SHORT_INCLUSIONS_HEADER, STREAM_FINALITIES_KEPT, Submissions, answer,
 };
 use switchyard_dispatch::{Signs, Verdict};
 use switchyard_types::{PathMemo, Submission, ValidatorId};
 use tokio::time::Instant;
 use tonic::Request;
 
-use super::{Answer, Streams, Use};
+use super::{Answer, Streams, Use, joint};
 use crate::Confirmation;
 use crate::chain::Sealed;
 use crate::setback::{Setback, decode};
@@ -42,8 +42,9 @@ impl Streams {
         requests: impl Stream<Item = Submissions> + Send + 'static,
     ) -> Result<Infallible, Setback> {
         let mut request = Request::new(requests);
-        let credit = [CREDIT_HEADER, PULSES_HEADER].into_iter().filter(|_| self.used_for != Use::Files);
-        for header in credit.chain([SHORT_INCLUSIONS_HEADER]) {
+        let for_payments = [CREDIT_HEADER, PULSES_HEADER, JOINT_ANSWERS_HEADER];
+        let for_payments = for_payments.into_iter().filter(|_| self.used_for != Use::Files);
+        for header in for_payments.chain([SHORT_INCLUSIONS_HEADER]) {
             request.metadata_mut().insert(header, 1.into());
         }
         let api = self.channels.api(validator);
@@ -51,15 +52,17 @@ impl Streams {
         let mut checker = Checker { validator, newest_first: VecDeque::new(), paths: PathMemo::default() };
         let (mut answered, mut granted, mut idle_until) = (0, 0, Instant::now());
         while let Some(reply) = replies.message().await? {
-            answered += reply.answers.len() as u64;
-            let (carried, sent) = self.awaited(validator, &reply);
-            if answered > carried || reply.finalities.len() > reply.answers.len() {
+            let count =
+                reply.answers.len() as u64 + reply.joint_answers.iter().map(joint::count).sum::<u64>();
+            answered += count;
+            let carried = self.state.lock().dispatcher.carried(validator);
+            if answered > carried || reply.finalities.len() as u64 > count {
                 return Err(Setback::lie("it answers what was not sent"));
             }
             // An honest validator grants credit at most once for each submission that it takes in.
             let is_grant = reply.credit > 0 && granted < carried;
-            granted += u64::from(is_grant && reply.answers.is_empty());
-            if reply.answers.is_empty() && !is_grant && self.used_for == Use::Payments {
+            granted += u64::from(is_grant && count == 0);
+            if count == 0 && !is_grant && self.used_for == Use::Payments {
                 idle_until = idle_until.max(Instant::now()) + IDLE_MESSAGE_GAP_MIN;
                 if idle_until > Instant::now() + IDLE_BURST_MAX {
                     return Err(Setback::lie("it floods its stream"));
@@ -70,22 +73,32 @@ impl Streams {
                 checker.newest_first.push_front(proved);
                 checker.newest_first.truncate(STREAM_FINALITIES_KEPT);
             }
-            let Answers { answers, credit, pulse, slow, draining, .. } = reply;
+            let Answers { answers, joint_answers, credit, pulse, slow, draining, .. } = reply;
             let signs = Signs { credit, is_pulse: pulse, is_slow: slow, is_draining: draining };
-            let answers = checker.check_all(answers, sent)?;
-            self.step(|state, now| state.dispatcher.on_message(now, validator, signs, answers));
-            if draining {
+            let sent = self.awaited(validator, answers.iter().map(|answer| answer.number));
+            let mut answers = checker.check_all(answers, sent)?;
+            for answer in &joint_answers {
+                checker.check_joint(
+                    answer,
+                    self.awaited(validator, joint::numbers(answer)?),
+                    &mut answers,
+                )?;
+            }
+            let is_left = self.step(|state, now| {
+                state.dispatcher.on_message(now, validator, signs, answers);
+                draining || slow && !state.dispatcher.is_sound(validator)
+            });
+            if is_left {
                 self.healths.iter().for_each(|health| health.suspect(validator));
             }
         }
         Err(Setback::unreachable("it ended the stream"))
     }
 
-    /// How many submissions the stream has carried, and the one that each answer of `reply` is for, if it is still of use.
-    fn awaited(&self, validator: ValidatorId, reply: &Answers) -> (u64, Vec<Option<Bytes>>) {
+    /// The submission with each of these `numbers`, if its answer is still of use.
+    fn awaited(&self, validator: ValidatorId, numbers: impl Iterator<Item = u64>) -> Vec<Option<Bytes>> {
         let dispatcher = &self.state.lock().dispatcher;
-        let sent = reply.answers.iter().map(|answer| dispatcher.awaited(validator, answer.number).cloned());
-        (dispatcher.carried(validator), sent.collect())
+        numbers.map(|number| dispatcher.awaited(validator, number).cloned()).collect()
     }
 }
 
@@ -115,6 +128,20 @@ impl Checker {
             checked.push(switchyard_dispatch::Answer { number, verdict: verdict_on(&detail)?, detail });
         }
         Ok(checked)
+    }
+
+    fn check_joint(
+        &self,
+        answer: &JointAnswer,
+        sent: Vec<Option<Bytes>>,
+        checked: &mut Vec<switchyard_dispatch::Answer<Answer>>,
+    ) -> Result<(), Setback> {
+        let details = joint::check(self.validator, answer, sent, self.newest_first.iter().flatten())?;
+        checked.reserve(details.len());
+        for (number, detail) in joint::numbers(answer)?.zip(details) {
+            checked.push(switchyard_dispatch::Answer { number, verdict: verdict_on(&detail)?, detail });
+        }
+        Ok(())
     }
 
     fn check(&mut self, inclusion: &[u8]) -> Answer {

@@ -3,6 +3,7 @@
 
 mod confirm;
 mod offer;
+mod pipeline;
 mod series;
 mod unsent;
 
@@ -16,6 +17,7 @@ use switchyard_types::*;
 use tokio::time::Instant;
 
 use self::confirm::{Outgoing, Round};
+pub use self::pipeline::{Finished, Pipeline};
 pub(crate) use self::unsent::Unsent;
 use crate::chain::Chain;
 use crate::client::TIMEOUT_MAX;
@@ -35,6 +37,14 @@ struct Start {
     at: Instant,
     /// Started with the call, if no validator had the submission before.
     new_since: Option<Stopwatch>,
+}
+
+/// How a submission sets out.
+enum Way {
+    /// It is recalled if that generation ends.
+    Streams(Request, Option<GenerationMark>),
+    /// It is long, or of another generation than this client knows.
+    Race(Arc<Outgoing>, Option<ValidatorId>),
 }
 
 impl Start {
@@ -87,7 +97,11 @@ impl Client {
     ) -> Result<Confirmation, Error> {
         self.require_own_name(&submission.content).await?;
         let receipt = self.first_receipt(submission, prefer).await?;
-        match require_fresh(&submission.content, &receipt) {
+        self.unless_lapsed(&submission.content, receipt).await
+    }
+
+    async fn unless_lapsed(&self, content: &Content, receipt: Confirmation) -> Result<Confirmation, Error> {
+        match require_fresh(content, &receipt) {
             Ok(()) => Ok(receipt),
             Err(_) => Err(Box::pin(self.lapsed(receipt)).await),
         }
@@ -106,15 +120,11 @@ impl Client {
         submission: &Submission,
         prefer: Option<ValidatorId>,
     ) -> Result<Confirmation, Error> {
-        let content = &submission.content;
         let (start, asking, ticket) = {
-            let (bytes, prefer) = (encoded(submission)?, self.first_choice(content, prefer)?);
-            let start = self.start(content);
-            let (asking, generation) = (self.asking_since(start.at), content.terms.generation);
-            let is_short = bytes.len() < BULK_BYTES_MIN && !self.is_bulk;
-            let ticket = match is_short && generation.is_none_or(|mark| mark == self.generation().mark()) {
-                true => Ok(self.dispatch(content, bytes, prefer, start.at)),
-                false => Err(Box::pin(self.race_for(Outgoing::new(content, bytes, start), prefer))),
+            let (start, asking, way) = self.set_out(submission, prefer)?;
+            let ticket = match way {
+                Way::Streams(request, generation) => Ok(self.streams().send(request, generation)),
+                Way::Race(outgoing, prefer) => Err(Box::pin(self.race_for(outgoing, prefer))),
             };
             (start, asking, ticket)
         };
@@ -122,6 +132,37 @@ impl Client {
             Ok(ticket) => ticket.await,
             Err(race) => return race.await,
         };
+        match self.if_enough(&submission.content, start, asking, ended) {
+            Ok(receipt) => Ok(receipt),
+            Err(ended) => Box::pin(self.conclude(submission, start, asking, *ended)).await,
+        }
+    }
+
+    fn set_out(
+        &self,
+        submission: &Submission,
+        prefer: Option<ValidatorId>,
+    ) -> Result<(Start, Asking, Way), Error> {
+        let content = &submission.content;
+        let (bytes, prefer) = (encoded(submission)?, self.first_choice(content, prefer)?);
+        let start = self.start(content);
+        let (asking, generation) = (self.asking_since(start.at), content.terms.generation);
+        let is_short = bytes.len() < BULK_BYTES_MIN && !self.is_bulk;
+        let way = match is_short && generation.is_none_or(|mark| mark == self.generation().mark()) {
+            true => self.way_on_streams(content, bytes, prefer, start.at),
+            false => Way::Race(Outgoing::new(content, bytes, start), prefer),
+        };
+        Ok((start, asking, way))
+    }
+
+    /// The receipt with which the streams have `ended`, if it needs nothing more.
+    fn if_enough(
+        &self,
+        content: &Content,
+        start: Start,
+        asking: Asking,
+        ended: Ended,
+    ) -> Result<Confirmation, Box<Ended>> {
         let is_enough = |receipt: &Confirmation| {
             start.is_new(content, receipt)
                 && receipt.is_for(content)
@@ -131,7 +172,7 @@ impl Client {
         };
         match ended.end {
             End::Answer(_, Ok(receipt)) if is_enough(&receipt) => Ok(receipt),
-            end => Box::pin(self.conclude(submission, start, asking, Ended { end, ..ended })).await,
+            end => Err(Box::new(Ended { end, ..ended })),
         }
     }
 
@@ -139,7 +180,13 @@ impl Client {
         Start { at: Instant::now(), new_since: self.shared.unsent.take(content.id) }
     }
 
-    fn dispatch(&self, content: &Content, bytes: Bytes, prefer: Option<ValidatorId>, now: Instant) -> Ticket {
+    fn way_on_streams(
+        &self,
+        content: &Content,
+        bytes: Bytes,
+        prefer: Option<ValidatorId>,
+        now: Instant,
+    ) -> Way {
         self.look_ahead();
         let (validator, binding) = match self.only {
             Some(only) => (only, Binding::Only),
@@ -150,7 +197,7 @@ impl Client {
         };
         let can_be_looked_up = self.only.is_none() && matches!(content.scope(), Scope::Account(_));
         let generation = content.terms.generation.filter(|_| can_be_looked_up);
-        self.streams().send(Request { bytes, validator, binding, timeout: self.timeout }, generation)
+        Way::Streams(Request { bytes, validator, binding, timeout: self.timeout }, generation)
     }
 
     fn home_for(&self, prefer: Option<ValidatorId>) -> ValidatorId {
@@ -166,7 +213,6 @@ impl Client {
         }
     }
 
-    /// For a submission that is long, or of another generation than this client knows.
     async fn race_for(
         &self,
         outgoing: Arc<Outgoing>,

@@ -29,6 +29,10 @@ pub enum Conduct {
     /// As `FallsSilent`, but answers the first submission of a stream.
     AnswersOnce,
     CallsItselfSlow,
+    /// Is always a hundred blocks behind.
+    Trails,
+    /// Claims a height that no block has.
+    Boasts,
     /// Says that it is about to stop.
     Drains,
     /// Breaks its streams.
@@ -129,6 +133,10 @@ pub struct Fake {
     hides_handoff: Mutex<bool>,
     own_handoff: Mutex<Option<Handoff>>,
     is_cut_off: Mutex<bool>,
+    /// It gives joint answers, bare balances and digests of outcomes, which release 0.8.0 does not.
+    is_terse: Mutex<bool>,
+    /// How many proofs of accounts and of statuses it has given.
+    proofs: Mutex<usize>,
     first_nonce: OnceLock<Nonce>,
     all: Arc<OnceLock<Vec<Weak<Fake>>>>,
 }
@@ -168,6 +176,8 @@ impl Fakes {
                 hides_handoff: Mutex::new(false),
                 own_handoff: Mutex::new(None),
                 is_cut_off: Mutex::new(false),
+                is_terse: Mutex::new(false),
+                proofs: Mutex::new(0),
                 first_nonce: OnceLock::new(),
                 all: all.clone(),
             });
@@ -195,6 +205,14 @@ impl Fakes {
     /// From now on each says that the chain stands, and otherwise behaves as before.
     pub fn let_all_attest(&self) {
         self.validators.iter().for_each(|fake| *fake.always_attests.lock() = true);
+    }
+
+    pub fn let_be_terse(&self, validators: impl IntoIterator<Item = usize>) {
+        validators.into_iter().for_each(|one| *self.validators[one].is_terse.lock() = true);
+    }
+
+    pub fn proofs(&self) -> usize {
+        self.validators.iter().map(|fake| *fake.proofs.lock()).sum()
     }
 
     /// The client gets no answer from it, but its peers do.
@@ -407,6 +425,24 @@ impl Fake {
     }
 }
 
+/// Each block holds one submission, so its joint path is its own.
+fn joint(mut message: Answers) -> Answers {
+    for Answer { number, result } in std::mem::take(&mut message.answers) {
+        let Some(answer::Result::Inclusion(inclusion)) = &result else {
+            message.answers.push(Answer { number, result });
+            continue;
+        };
+        let Inclusion { height, position, entry, path } = borsh::from_slice(inclusion).unwrap();
+        message.joint_answers.push(JointAnswer {
+            height: height.0,
+            runs: vec![Neighbours { count: 1, number, position, index: entry.index }],
+            outcomes: entry.outcomes.iter().flat_map(encode).collect(),
+            joint_path: path.iter().flat_map(encode).collect(),
+        });
+    }
+    message
+}
+
 fn bytes(value: &impl borsh::BorshSerialize) -> Bytes {
     encode(value).into()
 }
@@ -459,7 +495,11 @@ impl Validator for Service {
         let submissions = requests.flat_map(|request| stream::iter(request.unwrap_or_default().submissions));
         let answer =
             move |(number, submission): (usize, Bytes)| stream::iter(fake.answer(number as u64, &submission));
-        let answers = submissions.enumerate().flat_map(answer);
+        let is_terse = *self.0.is_terse.lock();
+        let answers = submissions
+            .enumerate()
+            .flat_map(answer)
+            .map(move |its| if is_terse { its.map(joint) } else { its });
         if *self.0.conduct.lock() == Conduct::HoldsBack {
             let late = answers.then(|answer| tokio::time::sleep(Duration::from_secs(6)).map(|()| answer));
             return Ok(Response::new(late.boxed()));
@@ -495,6 +535,9 @@ impl Validator for Service {
             _ => chain.blocks.len() as u64,
         };
         let height = request.height.unwrap_or(latest);
+        if conduct == Conduct::Boasts && height > latest {
+            return Ok(Response::new(AccountsReply { height, ..AccountsReply::default() }));
+        }
         let is_missing = |account: &u32| chain.ledger.account(AccountId(*account)).is_none();
         if !request.with_missing && request.accounts.first().is_some_and(is_missing) {
             return Err(Refusal::new(Cause::NotFound, 0, "there is no such account").into());
@@ -527,6 +570,17 @@ impl Validator for Service {
         let prove = |same: &[u32]| {
             (AccountId(same[0]), chain.ledger.read(AccountId(same[0]), Some(Height(height))).unwrap().proof)
         };
+        *self.0.proofs.lock() += if request.without_proofs { 0 } else { request.accounts.len() };
+        if request.balances_only && *self.0.is_terse.lock() && !request.accounts.iter().any(is_missing) {
+            let (ledger, at) = (&chain.ledger, Height(height));
+            let ids = request.accounts.iter().copied().map(AccountId);
+            let proofs = ids.map(|id| (id, ledger.prove_balance(id, at).unwrap().unwrap()));
+            let proof = || bytes(&AccountsProof::of_balances(ledger.currencies(at).unwrap().summary, proofs));
+            let proof = (!request.without_proofs).then(proof).unwrap_or_default();
+            let balances = request.accounts.iter().map(|account| state(account).balance).collect();
+            let reply = AccountsReply { height, balances, proof, finality, freshness, accounts: Vec::new() };
+            return Ok(Response::new(reply));
+        }
         let proof = AccountsProof::join(request.accounts.chunk_by(u32::eq).map(prove));
         Ok(Response::new(AccountsReply {
             height,
@@ -534,6 +588,7 @@ impl Validator for Service {
             accounts: request.accounts.chunk_by(u32::eq).flat_map(states).collect(),
             finality,
             freshness,
+            ..AccountsReply::default()
         }))
     }
 
@@ -577,6 +632,18 @@ impl Validator for Service {
     async fn get_outcomes(&self, request: Request<OutcomesRequest>) -> Reply<OutcomesReply> {
         let (conduct, request) = (self.0.admit_read().await?, request.into_inner());
         let (chain, mut reply) = (self.0.chain.lock(), OutcomesReply::default());
+        *self.0.proofs.lock() += if request.with_proofs { request.accounts.len() } else { 0 };
+        if !request.indexes.is_empty() && *self.0.is_terse.lock() {
+            let (mut digest, mut height) = (OutcomesDigest::default(), 0);
+            for step in &request.height_steps {
+                height += step;
+                let Entry { submission: Submission { content, .. }, outcomes, .. } =
+                    chain.receipt(Height(height)).1.entry;
+                let outcome = if conduct == Conduct::Alters { Outcome::Frozen } else { outcomes[0] };
+                digest.add(&encode(&(content.scope(), content.id)), 1, &encode(&outcome));
+            }
+            reply.digest = digest.finish();
+        }
         for (account, id) in request.accounts.iter().zip(request.ids.as_chunks().0) {
             let height = match conduct {
                 Conduct::Omits | Conduct::StallsAndOmits => None,
@@ -749,7 +816,12 @@ impl Validator for Service {
             }));
         }
         self.0.admit_read().await?;
-        let height = self.0.chain.lock().blocks.len() as u64;
+        let (newest, conduct) = ({ self.0.chain.lock().blocks.len() as u64 }, *self.0.conduct.lock());
+        let height = match conduct {
+            Conduct::Trails => newest - 100,
+            Conduct::Boasts => newest + 100,
+            _ => newest,
+        };
         Ok(Response::new(HandoffsReply { epoch: 1, height, ..HandoffsReply::default() }))
     }
 

@@ -6,6 +6,7 @@ mod feeds;
 mod ledger;
 mod lines;
 mod looks;
+mod many;
 mod names;
 mod newer;
 mod observers;

@@ -120,6 +120,42 @@ async fn a_validator_that_calls_itself_slow_loses_only_the_clients_that_have_a_n
     }
 }
 
+/// Who has confirmed each of so many rounds of payments, which begin a tenth of a second apart.
+async fn rounds(net: &Fakes, client: &Client, count: u32) -> Vec<[usize; VALIDATORS]> {
+    let round = async |number| {
+        sleep(Duration::from_millis(100) * number).await;
+        receipts(net, client, 20).await
+    };
+    join_all((0..count).map(round)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_trails_the_chain_soon_loses_writes_and_reads_and_gets_them_back() {
+    tick_while_idle();
+    let (net, [client, _]) = busy_member().await;
+    net.set(0, Trails);
+    net.move_away(0, Duration::from_millis(95));
+    let taken = rounds(&net, &client, 12).await;
+    assert!(taken[10..].iter().all(|round| round[3] + round[5] == 20), "{taken:?}");
+    assert_eq!(Sent { probes: 0, ..client.sent() }, Sent { first: 300 + 12 * 20, ..Sent::default() });
+    let proofs = net.proofs();
+    client.latest_balance(AccountId(0), Proofs::Skipped).await.unwrap();
+    assert!(net.proofs() > proofs, "a stand-in must prove it");
+    net.set(0, Honest);
+    assert_eq!(rounds(&net, &client, 50).await[49][0], 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rival_that_only_claims_to_be_ahead_draws_no_load() {
+    tick_while_idle();
+    let (net, [client, _]) = busy_member().await;
+    [3, 5].into_iter().for_each(|liar| net.set(liar, Boasts));
+    net.move_away(0, Duration::from_millis(95));
+    let before = net.reads_of(3);
+    assert!(rounds(&net, &client, 30).await.iter().all(|round| round[0] == 20));
+    assert!(net.reads_of(3) > before, "it was never asked");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_reads_is_served_whole_by_a_fixed_number_of_full_requests() {
     const READS: usize = 40_000;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use indexmap::IndexMap;
 use switchyard_api::{Cause, ReceiptReply, Refusal};
 use switchyard_replica::ReadError;
 use switchyard_types::*;
@@ -58,7 +58,8 @@ pub struct StoredBlock {
 /// Where each entry stands in a block.
 #[derive(Default)]
 pub struct Positions {
-    by_id: HashMap<(Scope, SubmissionId), u32>,
+    /// In the block's order.
+    by_id: IndexMap<(Scope, SubmissionId), u32, foldhash::fast::RandomState>,
     /// For each actor, by the offset of its first line, or by the part of an earlier version.
     by_name: BTreeMap<(Scope, String, u32), u32>,
 }
@@ -66,7 +67,7 @@ pub struct Positions {
 impl Positions {
     pub fn with_capacity(entries: usize) -> Self {
         Self {
-            by_id: HashMap::with_capacity_and_hasher(entries, Default::default()),
+            by_id: IndexMap::with_capacity_and_hasher(entries, Default::default()),
             by_name: BTreeMap::new(),
         }
     }
@@ -108,10 +109,14 @@ impl Positions {
         } as usize)
     }
 
+    pub fn id_at(&self, position: usize) -> Option<(Scope, SubmissionId)> {
+        self.by_id.get_index(position).filter(|(_, its)| **its as usize == position).map(|(id, _)| *id)
+    }
+
     pub fn bytes(&self) -> usize {
         const NAME_OVERHEAD_BYTES: usize = 96;
         let names: usize = self.by_name.keys().map(|(_, label, _)| label.len() + NAME_OVERHEAD_BYTES).sum();
-        self.by_id.capacity() * 8 / 7 * (size_of::<(Scope, SubmissionId, u32)>() + 1) + names
+        self.by_id.capacity() * size_of::<(Scope, SubmissionId, u32, [usize; 3])>() + names
     }
 }
 

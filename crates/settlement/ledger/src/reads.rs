@@ -71,6 +71,23 @@ impl Ledger {
         Ok(self.assemble(id, height, |_, _| true))
     }
 
+    /// What an account can spend at a recent height. That takes one cell of its three or four.
+    pub fn balance_at(&self, id: AccountId, height: Height) -> Result<Option<u64>, ReadError> {
+        self.check_readable(height)?;
+        Ok((id.0 < self.version(height).outline.accounts()).then(|| {
+            let mut cell = [0; 8];
+            self.state.cell_before(Table::Balances, id.0, self.undos_after(height), &mut cell);
+            u64::from_le_bytes(cell)
+        }))
+    }
+
+    /// The proof of that cell.
+    pub fn prove_balance(&self, id: AccountId, height: Height) -> Result<Option<LeafProof>, ReadError> {
+        self.check_readable(height)?;
+        Ok((id.0 < self.version(height).outline.accounts())
+            .then(|| self.prove(Table::Balances, id.0, height)))
+    }
+
     /// An account at the certified height, without its balance, which costs far more to trace back.
     pub(crate) fn holder(&self, id: AccountId) -> Option<Account> {
         self.assemble(id, self.certified().height, |table, _| table != Table::Balances)

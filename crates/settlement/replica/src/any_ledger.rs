@@ -190,7 +190,7 @@ impl AnyLedger {
     }
 
     /// Heights before the upgrade are read from the disk.
-    fn holding(&self, height: Height) -> Result<&Ledger, ReadError> {
+    pub fn holding(&self, height: Height) -> Result<&Ledger, ReadError> {
         let oldest = self.certified().height.next();
         self.live().map_err(|behind| if height < oldest { ReadError::Forgotten { oldest } } else { behind })
     }

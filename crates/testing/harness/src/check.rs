@@ -220,7 +220,8 @@ impl Checker {
 
     fn judge_readings(&mut self) {
         for (account, found) in self.readings.remove(&self.height()).unwrap_or_default() {
-            self.compare_balances(&[account], &[found]);
+            let replayed = self.replay.model.accounts.get(account).unwrap_or_default();
+            self.compare_balances(&[account], &[Holding { balance: found, ..replayed }]);
             self.findings.balances_compared += 1;
         }
     }

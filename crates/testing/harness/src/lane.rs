@@ -6,6 +6,7 @@ use rustix::time::{ClockId, clock_gettime};
 use switchyard_client::{Client, Error};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 /// One thread with its own timers, tasks and connections. A request begins and ends on its lane, so lanes do not wake each
 /// other, and a flood on one delays no other.
@@ -27,7 +28,7 @@ impl Lane {
     /// A client that is `like` the given one, and whose connections this lane serves.
     pub fn client(&self, like: &Client) -> Result<Client, Error> {
         let _inside = self.runtime.enter();
-        like.separate()
+        like.sibling()
     }
 
     /// The `work` starts at once.
@@ -46,6 +47,11 @@ impl Lane {
         drop(self.running);
         spent
     }
+}
+
+/// A lane that has fallen behind never sleeps, and would starve its connections if it did not yield.
+pub(crate) async fn until(due: Instant) {
+    if due > Instant::now() { tokio::time::sleep_until(due).await } else { tokio::task::yield_now().await }
 }
 
 /// Runs `work`, and the tasks that it spawns, on threads of their own.

@@ -1,20 +1,24 @@
 //! Sends each submission when it is due, whatever is still outstanding.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use switchyard_client::{Cause, Client, Confirmation, Error};
+use switchyard_client::{Cause, Client, Confirmation, Error, Finished, Pipeline};
 use switchyard_types::*;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::lane::until;
 use crate::signer::{Presigned, Signed};
 
 /// Bounds this process's memory under overload. Beyond it a submission is not sent, and counts as refused.
 pub(crate) const OUTSTANDING_TRANSFERS_MAX: usize = 2_000_000;
-/// A submission's task counts as so many more transfers.
-const TASK_TRANSFERS: usize = 3;
+/// An open submission's state counts as so many more transfers.
+const STATE_TRANSFERS: usize = 3;
 
 /// Which validator gets a submission first. If that one fails, the client tries others.
 #[derive(Clone, Debug)]
@@ -98,89 +102,151 @@ pub(crate) struct Sender {
     pub record: Arc<dyn Fn(Answer) + Send + Sync>,
 }
 
+/// What goes with a submission while it is open.
+struct Note {
+    due: Duration,
+    sent: Duration,
+    row: usize,
+    member: ValidatorId,
+    forged: bool,
+    is_light: bool,
+    held_since: Option<Duration>,
+    acceptance: Option<Box<Submission>>,
+    /// It picks the client, and with [`Routing::Spread`] the validator.
+    turn: usize,
+}
+
+/// A sender at work.
+struct Sending {
+    sender: Sender,
+    committee: Committee,
+    /// One for each client.
+    pipelines: Vec<Pipeline<Note>>,
+    offers: JoinSet<Finished<Note>>,
+    turn: usize,
+    /// In transfers.
+    outstanding: usize,
+}
+
 impl Sender {
     /// Returns once every submission of the schedule has been recorded.
     pub async fn run(self, mut schedule: Presigned, outstanding_max: usize) {
-        let (sender, room, mut turn) = (Arc::new(self), Arc::new(Semaphore::new(outstanding_max)), 0);
-        while let Some(slice) = schedule.next().await {
-            for signed in slice {
-                match sender.start + signed.due {
-                    due if due > Instant::now() => tokio::time::sleep_until(due).await,
-                    // A sender that has fallen behind never sleeps, and would starve the tasks on its thread.
-                    _ => tokio::task::coop::consume_budget().await,
+        let (start, committee) = (self.start, self.clients[0].network().committee());
+        let (pipelines, offers) = (self.clients.iter().map(Client::pipeline).collect(), JoinSet::new());
+        let mut sending = Sending { sender: self, committee, pipelines, offers, turn: 0, outstanding: 0 };
+        let (mut slice, mut has_more) = (VecDeque::<Signed>::new(), true);
+        while has_more || !slice.is_empty() || sending.outstanding > 0 {
+            let due = slice.front().map(|next| start + next.due);
+            let finished = poll_fn(|context| {
+                let mut polls = sending.pipelines.iter_mut().map(|pipeline| pipeline.poll_finished(context));
+                polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+            });
+            tokio::select! {
+                finished = finished => {
+                    let now = start.elapsed();
+                    finished.into_iter().for_each(|one| sending.finish(one, now));
                 }
-                turn += 1;
-                match room
-                    .clone()
-                    .try_acquire_many_owned((signed.submission.content.weight() + TASK_TRANSFERS) as u32)
-                {
-                    Ok(place) => drop(tokio::spawn(sender.clone().pay(signed, turn, place))),
-                    Err(_) => (sender.record)(sender.unsent(signed)),
+                Some(offer) = sending.offers.join_next() => {
+                    sending.finish(offer.expect("an offer does not panic"), start.elapsed())
                 }
-            }
-        }
-        drop(room.acquire_many(outstanding_max as u32).await);
-    }
-
-    /// Sends a submission. If it places a hold, the acceptance is due as soon as the hold's receipt has been checked.
-    fn pay(
-        self: Arc<Self>,
-        mut signed: Signed,
-        turn: usize,
-        place: OwnedSemaphorePermit,
-    ) -> impl Future<Output = ()> {
-        // An `async fn` would hold the submission twice, as its argument and in its answer.
-        let (mut acceptance, is_retry, mut answer) =
-            (signed.acceptance.take(), signed.is_retry, self.unsent(signed));
-        async move {
-            let (client, _place) = (&self.clients[turn % self.clients.len()], place);
-            loop {
-                let first = match &self.routing {
-                    Routing::Holder => answer.member,
-                    Routing::Spread(validators) => validators[turn % validators.len()],
-                };
-                if self.overload.contains(&answer.due) && !answer.is_light {
-                    answer.result = client.offer(&answer.submission, first).await.map_err(Some);
-                    answer.is_shed =
-                        matches!(answer.result, Err(Some(Error::Unknown { last: Some(Cause::Busy), .. })));
-                } else {
-                    if !is_retry {
-                        client.declare_unsent(answer.submission.content.id);
+                () = until(due.unwrap_or(start)), if due.is_some() => {
+                    let now = start.elapsed();
+                    while let Some(signed) = slice.pop_front_if(|next| next.due <= now) {
+                        sending.begin(signed, now, outstanding_max);
                     }
-                    answer.result = client.submit(&answer.submission, Some(first)).await.map_err(Some);
                 }
-                answer.ended = self.start.elapsed();
-                let is_held =
-                    answer.result.as_ref().is_ok_and(|receipt| receipt.outcomes() == [Outcome::Held]);
-                let Answer { due: hold_due, ended: due, row, is_light, .. } = answer;
-                (self.record)(answer);
-                let Some(submission) = acceptance.take().filter(|_| is_held).map(|boxed| *boxed) else {
-                    return;
-                };
-                let signed =
-                    Signed { due, row, submission, forged: false, is_retry, is_light, acceptance: None };
-                answer = Answer { held_since: Some(hold_due), ..self.unsent(signed) };
+                next = schedule.next(), if due.is_none() && has_more => {
+                    (has_more, slice) = (next.is_some(), next.unwrap_or_default().into());
+                }
             }
         }
     }
+}
 
-    fn unsent(&self, Signed { due, row, submission, forged, is_light, .. }: Signed) -> Answer {
-        let actor = submission.content.lines().next().expect("it is a payment").actor();
-        let (member, now) =
-            (crate::holder(self.clients[0].network().committee(), actor), self.start.elapsed());
-        let (held_since, result) = (None, Err(None));
-        Answer {
+fn room_for(submission: &Submission) -> usize {
+    submission.content.weight() + STATE_TRANSFERS
+}
+
+impl Sending {
+    fn begin(&mut self, signed: Signed, now: Duration, outstanding_max: usize) {
+        let Signed { due, row, submission, forged, is_retry, is_light, acceptance } = signed;
+        self.turn += 1;
+        let (member, turn) = (self.holder(&submission), self.turn);
+        let note = Note { due, sent: now, row, member, forged, is_light, held_since: None, acceptance, turn };
+        match self.outstanding + room_for(&submission) <= outstanding_max {
+            true => self.send(submission, note, is_retry),
+            false => self.record(submission, &note, now, Err(None)),
+        }
+    }
+
+    fn holder(&self, submission: &Submission) -> ValidatorId {
+        crate::holder(self.committee, submission.content.lines().next().expect("it is a payment").actor())
+    }
+
+    fn is_offer(&self, note: &Note) -> bool {
+        self.sender.overload.contains(&note.due) && !note.is_light
+    }
+
+    fn send(&mut self, submission: Submission, note: Note, is_retry: bool) {
+        self.outstanding += room_for(&submission);
+        let first = match &self.sender.routing {
+            Routing::Holder => note.member,
+            Routing::Spread(validators) => validators[note.turn % validators.len()],
+        };
+        let place = note.turn % self.pipelines.len();
+        let client = &self.sender.clients[place];
+        if self.is_offer(&note) {
+            let client = client.clone();
+            self.offers.spawn(async move {
+                let result = client.offer(&submission, first).await;
+                Finished { submission, tag: note, result }
+            });
+        } else {
+            if !is_retry {
+                client.declare_unsent(submission.content.id);
+            }
+            self.pipelines[place].push(submission, Some(first), note);
+        }
+    }
+
+    /// If it has placed a hold, the acceptance is due as soon as the hold's receipt has been checked.
+    fn finish(&mut self, Finished { submission, tag: mut note, result }: Finished<Note>, now: Duration) {
+        self.outstanding -= room_for(&submission);
+        let is_held = result.as_ref().is_ok_and(|receipt| receipt.outcomes() == [Outcome::Held]);
+        self.record(submission, &note, now, result.map_err(Some));
+        if let Some(acceptance) = note.acceptance.take().filter(|_| is_held) {
+            let (member, held_since) = (self.holder(&acceptance), Some(note.due));
+            self.send(
+                *acceptance,
+                Note { due: now, sent: now, member, forged: false, held_since, ..note },
+                false,
+            );
+        }
+    }
+
+    fn record(
+        &self,
+        submission: Submission,
+        note: &Note,
+        ended: Duration,
+        result: Result<Confirmation, Option<Error>>,
+    ) {
+        let is_shed = self.is_offer(note)
+            && matches!(result, Err(Some(Error::Unknown { last: Some(Cause::Busy), .. })));
+        let &Note { due, sent, row, member, forged, is_light, held_since, .. } = note;
+        let answer = Answer {
             submission,
             forged,
             row,
             member,
             is_light,
-            is_shed: false,
+            is_shed,
             held_since,
             due,
-            sent: now,
-            ended: now,
+            sent,
+            ended,
             result,
-        }
+        };
+        (self.sender.record)(answer);
     }
 }

@@ -223,9 +223,9 @@ impl Presigned {
         sender
     }
 
+    /// Cancelling it loses nothing.
     pub async fn next(&mut self) -> Option<Vec<Signed>> {
         let queue = self.next % self.queues.len();
-        self.next += 1;
-        self.queues[queue].recv().await
+        self.queues[queue].recv().await.inspect(|_| self.next += 1)
     }
 }

@@ -38,6 +38,9 @@ pub async fn accounts(
         if nonce.is_some() {
             return Err(context.refusal(Cause::Malformed, "a nonce is for a read of the latest state"));
         }
+        if request.balances_only {
+            context.catch_up(height).await?;
+        }
         context.require(height)?;
         return read(&turn, request, Wanted::At(height)).await;
     }
@@ -55,15 +58,22 @@ async fn read(
     let is_latest = matches!(height, Wanted::AtLeast(_));
     // Each proof's memory is used again for the bytes of the next, but only on the thread that took it.
     let encoded = move |context: &Context| {
-        let (height, found) = recent(context, &wanted, height)?;
+        let height = match height {
+            Wanted::At(height) => height,
+            Wanted::AtLeast(height) => height.max(context.sources.reader.ledger().read().certified().height),
+        };
+        if let Some(reply) = wanted.balances_only.then(|| balances(context, &wanted, height)).flatten() {
+            return Ok((height, Some(reply)));
+        }
+        let found = recent(context, &wanted, height)?;
         Ok((height, found.map(|found| reply(&wanted, height, found)).transpose()?))
     };
     let each_bytes = if proofs { PROOF_BYTES } else { STATE_BYTES };
     let making = turn.begin_reply(request.accounts.len() * each_bytes).await?;
     let (height, recent) = turn.read(Source::Ledger, encoded).await?;
-    let _read = turn
-        .caller
-        .charge(recent.as_ref().map_or(0, |its| size_of_val(&its.accounts[..]) + its.encoded_len()));
+    let _read = turn.caller.charge(recent.as_ref().map_or(0, |its| {
+        size_of_val(&its.accounts[..]) + size_of_val(&its.balances[..]) + its.encoded_len()
+    }));
     context.catch_up(height).await?;
     match recent {
         Some(reply) if proofs => Ok(AccountsReply { finality: finality(context, height).await?, ..reply }),
@@ -87,28 +97,44 @@ enum Wanted {
 
 type Found = (Option<Account>, Option<Box<AccountProof>>);
 
-/// The height to read, with the accounts unless the ledger cannot prove that height.
+/// None unless the ledger has them all. The ordinary reply then says more.
+fn balances(context: &Context, request: &AccountsRequest, height: Height) -> Option<AccountsReply> {
+    let summary =
+        context.sources.reader.ledger().read().holding(height).ok()?.currencies(height).ok()?.summary;
+    if height == Height(0) || request.accounts.iter().any(|id| *id >= summary.accounts) {
+        return None;
+    }
+    let ids = Vec::from_iter(request.accounts.iter().copied().map(AccountId));
+    let balances =
+        context.each_from_ledger(&ids, |ledger, id| ledger.holding(height)?.balance_at(*id, height));
+    let balances = balances.ok()?.into_iter().collect::<Option<_>>()?;
+    let reply = AccountsReply { height: height.0, balances, ..AccountsReply::default() };
+    if request.without_proofs {
+        return Some(reply);
+    }
+    let proofs =
+        context.each_from_ledger(&ids, |ledger, id| ledger.holding(height)?.prove_balance(*id, height));
+    let proofs = ids.into_iter().zip(proofs.ok()?.into_iter().flatten());
+    Some(AccountsReply { proof: encode(&AccountsProof::of_balances(summary, proofs)).into(), ..reply })
+}
+
+/// None if the ledger cannot prove that height.
 fn recent(
     context: &Context,
     request: &AccountsRequest,
-    wanted: Wanted,
-) -> Result<(Height, Option<Vec<Found>>), Refusal> {
-    let ledger = context.sources.reader.ledger();
-    let height = match wanted {
-        Wanted::At(height) => height,
-        Wanted::AtLeast(height) => height.max(ledger.read().certified().height),
-    };
+    height: Height,
+) -> Result<Option<Vec<Found>>, Refusal> {
     if height == Height(0) {
-        return Ok((height, None));
+        return Ok(None);
     }
     let found = context.each_from_ledger(&request.accounts, |ledger, &id| match request.without_proofs {
         false => ledger.read(AccountId(id), Some(height)).map(|read| (read.account, Some(read.proof.into()))),
         true => ledger.account_at(AccountId(id), height).map(|account| (account, None)),
     });
     match found {
-        Ok(found) => Ok((height, Some(found))),
+        Ok(found) => Ok(Some(found)),
         Err(ReadError::Behind { certified }) => Err(behind(certified)),
-        Err(ReadError::Forgotten { .. }) => Ok((height, None)),
+        Err(ReadError::Forgotten { .. }) => Ok(None),
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use switchyard_api::Refusal;
+use switchyard_api::{OutcomesDigest, Refusal};
 use switchyard_replica::RecentIds;
 use switchyard_types::*;
 
@@ -46,7 +46,7 @@ pub struct CachedBlock {
 
 struct Outcomes {
     positions: Positions,
-    /// That of each entry's first line.
+    /// That of each entry's first line, and then the number of lines.
     indexes: Vec<u32>,
     encoded: Slices,
     finality: Arc<EncodedFinality>,
@@ -123,7 +123,8 @@ fn length(value: &impl borsh::BorshSerialize) -> usize {
 impl Outcomes {
     /// With the memory that they take.
     fn of(listed: &[Listed], positions: Positions, finality: &Arc<EncodedFinality>) -> (Self, usize) {
-        let indexes = Vec::from_iter(listed.iter().map(|entry| entry.index));
+        let lines = listed.last().map_or(0, |last| last.index + last.outcomes.len() as u32);
+        let indexes = Vec::from_iter(listed.iter().map(|entry| entry.index).chain([lines]));
         let capacity = listed.iter().flat_map(|entry| entry.outcomes).map(length).sum();
         let encoded = Slices::of(listed, capacity, |bytes, entry| {
             entry.outcomes.iter().try_for_each(|outcome| borsh::to_writer(&mut *bytes, outcome))
@@ -160,6 +161,15 @@ impl CachedBlock {
     /// The index of an entry's first line, and its encoded outcomes.
     pub fn outcomes(&self, position: usize) -> (u32, Bytes) {
         (self.outcomes.indexes[position], Bytes::copy_from_slice(self.outcomes.encoded.get(position)))
+    }
+
+    /// Adds the entry whose first line has this `index`, if there is one.
+    pub fn add_to(&self, digest: &mut OutcomesDigest, index: u32) -> Option<()> {
+        let Outcomes { positions, indexes, encoded, .. } = &*self.outcomes;
+        let position = indexes.binary_search(&index).ok()?;
+        let id = encode(&positions.id_at(position)?);
+        digest.add(&id, indexes[position + 1] - index, encoded.get(position));
+        Some(())
     }
 
     /// This and [`Self::prove`] need a block that was asked for with proofs.

@@ -37,7 +37,7 @@ impl List for AccountsRequest {
 
 impl List for OutcomesRequest {
     fn bytes(&self) -> Result<usize, String> {
-        match self.accounts.len() {
+        match self.accounts.len() + self.indexes.len().max(self.height_steps.len()) {
             count @ ..=READ_OUTCOMES_MAX => Ok(count * ID_BYTES),
             count => Err(format!("this read takes up to {READ_OUTCOMES_MAX} ids, not {count}")),
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prost::Message;
-use switchyard_api::{Cause, Finding, OutcomesReply, OutcomesRequest, Refusal};
+use switchyard_api::{Cause, Finding, OutcomesDigest, OutcomesReply, OutcomesRequest, Refusal};
 use switchyard_replica::Search;
 use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
@@ -50,6 +50,9 @@ pub async fn outcomes(
     checker: Checker,
     request: OutcomesRequest,
 ) -> Result<OutcomesReply, Refusal> {
+    if !request.indexes.is_empty() {
+        return Box::pin(digest(context, caller, checker, request)).await;
+    }
     let (ids, rest) = request.ids.as_chunks();
     if !rest.is_empty() || ids.len() != request.accounts.len() {
         return Err(context.refusal(Cause::Malformed, "give an id of 16 bytes for each account"));
@@ -71,7 +74,7 @@ pub async fn outcomes(
         pending: *trace == Trace::Pending && fresh.is_some(),
         ..Finding::default()
     };
-    let mut reply = OutcomesReply { findings: traces.iter().map(unfound).collect(), finalities: Vec::new() };
+    let mut reply = OutcomesReply { findings: traces.iter().map(unfound).collect(), ..Default::default() };
 
     let included = |(place, trace): (usize, &Trace)| match trace {
         Trace::Included(height) => Some((*height, place)),
@@ -113,6 +116,42 @@ pub async fn outcomes(
         held.set(bytes);
     }
     Ok(reply)
+}
+
+/// Waits briefly for blocks that this validator has yet to reach.
+async fn digest(
+    context: &Arc<Context>,
+    caller: &Caller,
+    checker: Checker,
+    OutcomesRequest { accounts, height_steps, indexes, .. }: OutcomesRequest,
+) -> Result<OutcomesReply, Refusal> {
+    if height_steps.len() != indexes.len() || height_steps[0] == 0 || !accounts.is_empty() {
+        return Err(context.refusal(Cause::Malformed, "give a height for each index, and no ids"));
+    }
+    let turn = context.turn(caller, Quota::Outcomes, 1 + indexes.len() / IDS_PER_TURN).await?;
+    let mut heights = Vec::from_iter(height_steps.iter().scan(Height(0), |height, step| {
+        *height = Height(height.0.saturating_add(*step));
+        Some(*height)
+    }));
+    let counts = Vec::from_iter(heights.chunk_by(|a, b| a == b).map(<[_]>::len));
+    heights.dedup();
+    context.require_standing(caller, checker).await?;
+    context.catch_up(heights[heights.len() - 1]).await?;
+    let (mut digest, mut indexes) = (OutcomesDigest::default(), indexes.into_iter());
+    let (mut held, deadline) = (caller.calls_of(CallSort::Outcomes).charge(0), Instant::now() + LAG_WAIT_MAX);
+    for (number, count) in counts.into_iter().enumerate() {
+        if Instant::now() > deadline || caller.is_greedy_for(CallSort::Outcomes, 0) {
+            return Err(context.refusal(Cause::Busy, "too many look-ups are open on this connection"));
+        }
+        let block = turn.block(heights[number], false, &heights[number + 1..]).await?;
+        for index in indexes.by_ref().take(count) {
+            if block.add_to(&mut digest, index).is_none() || digest.bytes() > REPLY_BYTES_AMPLE {
+                return Ok(OutcomesReply::default());
+            }
+        }
+        held.set(digest.bytes());
+    }
+    Ok(OutcomesReply { digest: digest.finish(), ..OutcomesReply::default() })
 }
 
 /// Asks a ledger that has reached `needed`.

@@ -13,6 +13,7 @@ use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Status, Streaming};
 
+use super::joint::Joiner;
 use super::lender::Lender;
 use super::ticket::{Reply, Ticket};
 use super::{BEHIND, BUSY};
@@ -54,6 +55,7 @@ async fn serve(
     outlet: Outlet<Answers>,
 ) -> Result<(), Status> {
     let shortener = request.metadata().contains_key(SHORT_INCLUSIONS_HEADER).then(Shortener::default);
+    let joiner = request.metadata().contains_key(JOINT_ANSWERS_HEADER).then(Joiner::default);
     let visit = request.extensions().get::<Visit>().expect("only a client opens a stream").clone();
     let is_restricted = is_restricted(&request);
     let has_credit = request.metadata().contains_key(CREDIT_HEADER);
@@ -66,6 +68,7 @@ async fn serve(
     let lender = has_credit.then(|| Lender::new(&context, entrance.visitor, stream));
     let mut entrance = Some(Entrance { is_restricted, ..entrance });
     let mut writer = Writer::new(&context, &outlet, visit, shortener, lender);
+    writer.joiner = joiner;
     if has_pulses {
         writer.pulse().await?;
     }
@@ -77,6 +80,7 @@ async fn serve(
             biased;
             reply = received.recv() => {
                 let Some(reply) = reply else { return Ok(()) };
+                writer.joiner.iter_mut().for_each(|joiner| joiner.forget_old(Instant::now()));
                 writer.write(reply).await?;
                 while let Ok(reply) = received.try_recv() {
                     writer.write(reply).await?;
@@ -94,7 +98,7 @@ async fn serve(
                     return Err(context.refusal(Cause::TooLarge, detail).into());
                 }
                 (Some(request), Some(entrance)) => {
-                    writer.owed += request.submissions.len();
+                    writer.expect(request.submissions.len());
                     entrance.admit(request.submissions, writer.lender.as_mut().map(|its| &mut its.credit));
                     if writer.lender.as_mut().is_some_and(Lender::has_news) {
                         writer.pulse().await?;
@@ -210,6 +214,8 @@ struct Writer<'a> {
     message: Answers,
     /// For that message, if the client has asked for short inclusions.
     shortener: Option<Shortener>,
+    /// The same, for joint answers.
+    joiner: Option<Joiner>,
     /// If the client has asked for credit.
     lender: Option<Lender<'a>>,
     bytes: usize,
@@ -234,11 +240,17 @@ impl<'a> Writer<'a> {
             carried,
             message,
             shortener,
+            joiner: None,
             lender,
             bytes: 0,
             owed: 0,
             sent_at: Instant::now(),
         }
+    }
+
+    fn expect(&mut self, submissions: usize) {
+        self.owed += submissions;
+        self.joiner.iter_mut().for_each(|joiner| joiner.note_arrivals(Instant::now(), submissions));
     }
 
     async fn write(&mut self, reply: Reply) -> Result<(), Status> {
@@ -253,6 +265,12 @@ impl<'a> Writer<'a> {
                     self.carried.push_back(proof.finality.last);
                     self.message.finalities.push(proof.finality.bytes.clone());
                 }
+                if let Some((joiner, sent_bytes)) = self.joiner.as_mut().zip(reply.echoed_bytes)
+                    && let Some(bytes) = joiner.push(reply.number, &proof.inclusion, sent_bytes)
+                {
+                    self.bytes += bytes;
+                    return self.note_answer().await;
+                }
                 self.bytes += proof.inclusion.len();
                 match self.shortener.as_mut().zip(reply.echoed_bytes) {
                     Some((shortener, bytes)) => {
@@ -266,13 +284,24 @@ impl<'a> Writer<'a> {
                 answer::Result::Refusal(refusal)
             }
         };
-        self.owed -= 1;
         self.message.answers.push(Answer { number: reply.number, result: Some(result) });
+        self.note_answer().await
+    }
+
+    async fn note_answer(&mut self) -> Result<(), Status> {
+        self.owed -= 1;
         if self.bytes >= ANSWERS_BYTES_TARGET { self.flush().await } else { Ok(()) }
     }
 
+    fn joined(&self) -> usize {
+        self.joiner.as_ref().map_or(0, Joiner::count)
+    }
+
     async fn flush(&mut self) -> Result<(), Status> {
-        if self.message.answers.is_empty() {
+        if self.joined() > 0 {
+            self.visit.note("submission", Outcome::Answered, self.joined() as u64);
+            self.message.joint_answers = self.joiner.as_mut().map(Joiner::take).unwrap_or_default();
+        } else if self.message.answers.is_empty() {
             return Ok(());
         }
         self.bytes = 0;
@@ -306,7 +335,7 @@ impl<'a> Writer<'a> {
 impl Drop for Writer<'_> {
     /// A block may yet include what the stream has not answered, so the access log must count that too.
     fn drop(&mut self) {
-        let unanswered = self.owed + self.message.answers.len();
+        let unanswered = self.owed + self.message.answers.len() + self.joined();
         if unanswered > 0 {
             self.visit.note("submission", Outcome::Cancelled, unanswered as u64);
         }

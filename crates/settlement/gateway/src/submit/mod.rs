@@ -5,6 +5,7 @@
 mod answers;
 pub mod call;
 mod intake;
+mod joint;
 mod junk;
 mod lender;
 mod pending;

@@ -59,6 +59,33 @@ async fn each_id_gets_its_own_outcome_and_only_a_young_one_is_called_pending() {
     assert_eq!(cause(api.get_outcomes(about(&[&unsent; READ_OUTCOMES_MAX + 1])).await), Cause::TooLarge);
 }
 
+#[tokio::test]
+async fn a_digest_covers_the_ids_and_outcomes_at_the_places_asked_for() {
+    let mut validator = Validator::new();
+    let list = validator.chain.pay_all(None, vec![transfer(1, 2, 1), transfer(1, 2, u64::MAX)]);
+    let [second, third] = [(); 2].map(|()| validator.chain.pay(1, 2, 5));
+    validator.commit(vec![vec![batch(&[list.clone(), second.clone()])], vec![batch(&[third.clone()])]]).await;
+    let mut expected = OutcomesDigest::default();
+    let (settled, mixed) = ([Outcome::Settled], [Outcome::Settled, Outcome::InsufficientFunds]);
+    for (submission, outcomes) in [(list, &mixed[..]), (second, &settled), (third, &settled)] {
+        let id = encode(&(Scope::Account(AccountId(1)), submission.content.id));
+        expected.add(&id, outcomes.len() as u32, &found(0, 0, outcomes).outcomes);
+    }
+    let mut digest = async |height_steps: &[u64], indexes: &[u32]| {
+        let (height_steps, indexes, mut api) = (height_steps.into(), indexes.into(), validator.api());
+        let request = OutcomesRequest { height_steps, indexes, ..OutcomesRequest::default() };
+        validator.run(api.get_outcomes(request)).await.map(|reply| reply.into_inner().digest)
+    };
+    assert_eq!(digest(&[1, 0, 1], &[0, 2, 0]).await.unwrap(), expected.finish());
+    for nowhere in [1, 3, 4, u32::MAX] {
+        assert!(digest(&[1], &[nowhere]).await.unwrap().is_empty());
+    }
+    assert_eq!(cause(digest(&[], &[0]).await), Cause::Malformed);
+    assert_eq!(cause(digest(&[0], &[0]).await), Cause::Malformed);
+    assert_eq!(cause(digest(&[1; READ_OUTCOMES_MAX + 1], &[0]).await), Cause::TooLarge);
+    assert_eq!(cause(digest(&[u64::MAX; 2], &[0; 2]).await), Cause::Behind);
+}
+
 /// The cache puts entries together from their bytes, so it could differ from the blocks, which are decoded.
 #[tokio::test]
 async fn every_kind_of_entry_is_found_by_its_id_just_as_its_block_holds_it() {

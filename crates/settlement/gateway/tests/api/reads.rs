@@ -43,6 +43,30 @@ async fn a_latest_read_waits_for_the_height_that_the_engine_names_and_is_proved(
 }
 
 #[tokio::test]
+async fn balances_alone_are_those_of_their_height_and_their_proof_shows_no_others() {
+    let mut validator = Validator::new();
+    let mut api = validator.api();
+    let first = settle(&mut validator, 1, 2, 5).await.finality.headers.remove(0);
+    let second = settle(&mut validator, 1, 2, 7).await.finality.headers.remove(0);
+    let request = AccountsRequest { balances_only: true, ..accounts(&[2, 1, 2], Some(1)) };
+    let reply = validator.run(api.get_accounts(request.clone())).await.unwrap().into_inner();
+    assert_eq!((&reply.balances[..], reply.accounts.len()), (&[1_000_005, 999_995, 1_000_005][..], 0));
+
+    let (proof, ids): (AccountsProof, _) =
+        (borsh::from_slice(&reply.proof).unwrap(), [2, 1, 2].map(AccountId));
+    assert_eq!(proof.check_balances(&ids, &first), Ok(reply.balances));
+    assert!(proof.check_balances(&ids, &second).is_err());
+    assert!(proof.check_balances(&[AccountId(proof.summary.accounts)], &first).is_err());
+    let mut altered = proof.clone();
+    altered.leaves[0].leaf[8] ^= 1;
+    assert!(altered.check_balances(&ids, &first).is_err());
+
+    let missing = AccountsRequest { accounts: vec![1, u32::MAX], with_missing: true, ..request };
+    let reply = validator.run(api.get_accounts(missing)).await.unwrap().into_inner();
+    assert!(reply.balances.is_empty() && reply.accounts[1].missing);
+}
+
+#[tokio::test]
 async fn a_read_does_not_share_a_question_that_was_asked_before_it_arrived() {
     let mut validator = Validator::new();
     let read = |mut api: ValidatorClient<_>| {

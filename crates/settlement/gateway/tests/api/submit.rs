@@ -95,6 +95,49 @@ async fn short_inclusions_prove_their_submissions_in_a_quarter_of_the_bytes() {
 }
 
 #[tokio::test]
+async fn a_joint_answer_proves_a_batch_in_a_few_bytes_for_each_and_leaves_out_what_differs() {
+    let mut validator = Validator::new();
+    let mut stream = validator.stream_with_headers(&[JOINT_ANSWERS_HEADER]).await;
+    let others = Vec::from_iter((1..=333).map(|amount| validator.chain.pay(2, 3, amount)));
+    let mut own = Vec::from_iter((1..=500).map(|amount| validator.chain.pay(1, 2, amount)));
+    own[7] = validator.chain.pay_all(None, vec![transfer(1, 2, 1), transfer(1, 2, u64::MAX)]);
+    own[100] = validator.chain.pay(u32::MAX, 2, 1);
+    stream.send(&own);
+    let batch = validator.next_batch().await;
+    let batches = vec![crate::chain::batch(&others[..111]), batch, crate::chain::batch(&others[111..])];
+    let block = validator.commit(vec![batches]).await.steps[0].blocks().remove(0);
+
+    let (mut proved, mut refused, mut bytes) = (Vec::new(), Vec::new(), 0);
+    while proved.len() + refused.len() < own.len() {
+        let message = stream.replies.message().await.unwrap().unwrap();
+        stream.finalities.extend(message.finalities.iter().map(|bytes| borsh::from_slice(bytes).unwrap()));
+        refused.extend(message.answers.iter().map(|answer| answer.number));
+        for answer in message.joint_answers {
+            bytes += prost::Message::encoded_len(&answer);
+            let (mut joint, mut outcomes) = (JointInclusion::default(), Vec::new());
+            for (run, offset) in answer.runs.iter().flat_map(|run| (0..run.count).map(move |its| (run, its)))
+            {
+                let entry = &block.entries[(run.position + offset) as usize];
+                assert!(offset > 0 || run.index == entry.index);
+                outcomes.extend(entry.outcomes.iter().flat_map(encode));
+                joint.push(
+                    run.position + offset,
+                    entry.clone(),
+                    &encode(&own[run.number as usize + offset as usize]),
+                );
+            }
+            assert_eq!(answer.outcomes, outcomes);
+            let finality = stream.finalities[0].clone().check(&validator.chain.epochs).unwrap();
+            let path = Vec::from_iter(answer.joint_path.as_chunks().0.iter().copied().map(Digest));
+            let inclusions = joint.check(&finality, Height(answer.height), &path).unwrap();
+            proved.extend(inclusions.inspect(|inclusion| inclusion.check(&finality).unwrap()));
+        }
+    }
+    assert_eq!((proved.len(), refused), (499, vec![100]));
+    assert!(bytes < 10 * own.len(), "{bytes}");
+}
+
+#[tokio::test]
 async fn pulses_come_only_to_a_stream_that_asks_and_only_while_it_is_owed_an_answer() {
     let mut validator = Validator::new();
     let (mut plain, mut pulsed) =

@@ -20,20 +20,19 @@ fn problems(plant: impl FnOnce(&mut Cited, &Block)) -> String {
     checker.findings.examples.join("\n")
 }
 
-fn problems_of_read(account: u32, height: u64, balance: u64, held: u64) -> String {
+fn problems_of_read(account: u32, height: u64, balance: u64) -> String {
     problems(|cited, _| {
-        let (floor, holding) = (cited.newest(), Holding { balance, held, ..Holding::default() });
-        cited.note_read(floor, AccountId(account), Some((Height(height), holding)));
+        cited.note_read(cited.newest(), AccountId(account), Some((Height(height), balance)));
     })
 }
 
 #[tokio::test]
 async fn a_balance_must_be_that_of_its_own_height() {
-    assert_eq!(problems_of_read(0, 0, 10, 0) + &problems_of_read(0, 1, 3, 0), "");
-    for (account, height, balance, held) in [(0, 1, 10, 0), (0, 0, 3, 0), (0, 1, 3, 1), (2, 1, 10, 0)] {
-        assert!(problems_of_read(account, height, balance, held).contains("and replays to"));
+    assert_eq!(problems_of_read(0, 0, 10) + &problems_of_read(0, 1, 3), "");
+    for (account, height, balance) in [(0, 1, 10), (0, 0, 3), (2, 1, 10), (2, 1, 0)] {
+        assert!(problems_of_read(account, height, balance).contains("and replays to"));
     }
-    assert!(problems_of_read(0, 2, 3, 0).contains("the chain has not reached"));
+    assert!(problems_of_read(0, 2, 3).contains("the chain has not reached"));
 }
 
 #[tokio::test]

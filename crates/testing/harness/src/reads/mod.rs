@@ -1,6 +1,5 @@
 //! Sends each read when it is due, and has every answer checked, whether or not it came with a proof.
 
-mod calls;
 mod paid;
 
 use std::sync::Arc;
@@ -8,16 +7,16 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
-use switchyard_client::{Client, Error};
+use switchyard_client::{Client, Error, PaymentStatus, Proofs};
 use switchyard_types::*;
-use tokio::task::{JoinError, JoinSet};
-use tokio::time::{Instant, sleep_until};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use self::paid::Status;
 pub(crate) use self::paid::{Paid, Payment};
 use crate::bench::Progress;
 use crate::cited::Floors;
-use crate::model::Holding;
+use crate::lane::until;
 use crate::schedule::{PlannedRead, ReadKind, Schedule};
 use crate::scribe::Entry;
 use crate::tally::ReadTimes;
@@ -27,7 +26,7 @@ use crate::workload::Workload;
 const OUTSTANDING_MAX: Duration = Duration::from_secs(2);
 const OUTSTANDING_READS_MIN: usize = 10_000;
 /// So many reads at most are begun before the lane turns to its answers.
-const TURN_READS_MAX: usize = 64;
+const TURN_READS_MAX: usize = 512;
 
 /// One lane's part of the reads.
 pub(crate) struct Reader {
@@ -40,7 +39,7 @@ pub(crate) struct Reader {
 }
 
 enum Answer {
-    Balance { account: AccountId, floor: Height, read: Result<(Height, Holding), Error> },
+    Balance { account: AccountId, floor: Height, read: Result<(Height, u64), Error> },
     Status { payment: Payment, read: Result<Option<Status>, Error> },
 }
 
@@ -52,7 +51,21 @@ pub(crate) struct Results {
     horizon: Height,
 }
 
-type UnderWay = JoinSet<(ReadTimes, Answer)>;
+/// Each call reads all of one kind and one member that were due together.
+#[derive(Default)]
+struct UnderWay {
+    calls: JoinSet<Call>,
+    reads: usize,
+}
+
+struct Call {
+    /// For balances.
+    floor: Option<Height>,
+    ended: Vec<(ReadTimes, Answer)>,
+}
+
+/// A read that is due, and the payment that it asks about, if any.
+type Due = (PlannedRead, Option<Payment>);
 
 impl Reader {
     /// Sends the part with the number `lane` of so many `lanes`, and waits for its answers.
@@ -61,83 +74,86 @@ impl Reader {
         rustix::process::nice(10).ok();
         let peak = self.workload.shape().peak_reads() * self.workload.share() / lanes as f64;
         let room = OUTSTANDING_READS_MIN.max((peak * OUTSTANDING_MAX.as_secs_f64()) as usize);
-        let mut under_way = UnderWay::new();
+        let mut under_way = UnderWay::default();
         for index in 0..self.workload.slices() {
             let (slice, mut rng) = self.workload.reads(index, lane, lanes);
             let mut rest = &slice[..];
             while let Some(next) = rest.first() {
-                match self.start + next.due {
-                    due if due > Instant::now() => sleep_until(due).await,
-                    _ => tokio::task::yield_now().await,
-                }
+                until(self.start + next.due).await;
                 let now = self.start.elapsed();
                 let count = rest.partition_point(|read| read.due <= now).min(TURN_READS_MAX);
                 let due = rest.split_off(..count).expect("so many are due");
-                let ended = Vec::from_iter(std::iter::from_fn(|| under_way.try_join_next()));
-                let (sent, unsent) = due.split_at(count.min(room - under_way.len()));
-                self.paid.take_news();
-                sent.iter().for_each(|&read| self.begin(read, &mut rng, &mut under_way));
-                self.report(lane, ended, unsent);
+                while let Some(call) = under_way.calls.try_join_next() {
+                    under_way.reads -= self.report(lane, call.expect("a read does not panic"), &[]);
+                }
+                let (sent, unsent) = due.split_at(count.min(room - under_way.reads));
+                self.begin(sent, &mut rng, &mut under_way);
+                if !unsent.is_empty() {
+                    self.report(lane, Call { floor: None, ended: Vec::new() }, unsent);
+                }
             }
         }
-        while let Some(ended) = under_way.join_next().await {
-            self.report(lane, vec![ended], &[]);
+        while let Some(call) = under_way.calls.join_next().await {
+            self.report(lane, call.expect("a read does not panic"), &[]);
         }
     }
 
-    fn report(
-        &mut self,
-        lane: usize,
-        ended: Vec<Result<(ReadTimes, Answer), JoinError>>,
-        unsent: &[PlannedRead],
-    ) {
-        let ended = Vec::from_iter(ended.into_iter().map(|ended| ended.expect("a read does not panic")));
-        for (_, answer) in &ended {
-            if let Answer::Balance { floor, .. } = answer {
-                self.floors.end(*floor);
-            }
-        }
+    /// Returns how many reads have ended.
+    fn report(&mut self, lane: usize, Call { floor, ended }: Call, unsent: &[PlannedRead]) -> usize {
+        floor.into_iter().for_each(|floor| self.floors.end(floor));
+        let count = ended.len();
         let results = Results { ended, unsent: unsent.to_vec(), lane, horizon: self.floors.horizon() };
         self.scribe.send(Entry::Reads(results)).ok();
+        count
     }
 
     /// Until the first payment has its receipt, every read is of a balance.
-    fn begin(&mut self, read: PlannedRead, rng: &mut ChaCha8Rng, under_way: &mut UnderWay) {
-        let (client, PlannedRead { due, account, kind }) = (self.client.clone(), read);
-        let payment = kind.is_status.then(|| self.paid.draw(rng)).flatten();
-        let kind = ReadKind { is_status: payment.is_some(), ..kind };
-        match payment {
-            None => {
-                let floor = self.floors.begin();
-                self.spawn(under_way, kind, due, move || async move {
-                    Answer::Balance {
-                        account,
-                        floor,
-                        read: calls::balance(&client, account, kind.is_proved).await,
-                    }
-                })
-            }
-            Some(payment) => self.spawn(under_way, kind, due, move || async move {
-                Answer::Status {
-                    payment,
-                    read: calls::status(&client, payment.actor, payment.id, kind.is_proved).await,
-                }
-            }),
+    fn begin(&mut self, reads: &[PlannedRead], rng: &mut ChaCha8Rng, under_way: &mut UnderWay) {
+        self.paid.take_news();
+        let mut due = Vec::from_iter(reads.iter().map(|&read| {
+            let payment = read.kind.is_status.then(|| self.paid.draw(rng)).flatten();
+            let kind = ReadKind { is_status: payment.is_some(), ..read.kind };
+            (PlannedRead { kind, account: payment.map_or(read.account, |its| its.actor), ..read }, payment)
+        }));
+        let network = self.client.network();
+        let group = |(read, _): &Due| (read.kind.index(), network.member_of(read.account));
+        due.sort_by_cached_key(group);
+        under_way.reads += due.len();
+        for reads in due.chunk_by(|one, next| group(one) == group(next)) {
+            let floor = (!reads[0].0.kind.is_status).then(|| self.floors.begin());
+            under_way.calls.spawn(call(self.client.clone(), reads.to_vec(), floor, self.start));
         }
     }
+}
 
-    fn spawn<F: Future<Output = Answer> + Send>(
-        &self,
-        under_way: &mut UnderWay,
-        kind: ReadKind,
-        due: Duration,
-        ask: impl FnOnce() -> F + Send + 'static,
-    ) {
-        let start = self.start;
-        under_way.spawn(async move {
-            let (sent, answer) = (start.elapsed(), ask().await);
-            (ReadTimes { kind, due, sent, ended: start.elapsed() }, answer)
-        });
+/// Each read is proved, or on the word of the validator of the account's member.
+async fn call(client: Client, reads: Vec<Due>, floor: Option<Height>, start: Instant) -> Call {
+    let (kind, sent) = (reads[0].0.kind, start.elapsed());
+    let proofs = if kind.is_proved { Proofs::Checked } else { Proofs::Skipped };
+    let times = |ended| reads.iter().map(move |(read, _)| ReadTimes { kind, due: read.due, sent, ended });
+    let ended = if let Some(floor) = floor {
+        let accounts = Vec::from_iter(reads.iter().map(|(read, _)| read.account));
+        let found = client.latest_balances(&accounts, proofs).await;
+        let answers =
+            accounts.into_iter().zip(found).map(|(account, read)| Answer::Balance { account, floor, read });
+        times(start.elapsed()).zip(answers).collect()
+    } else {
+        let payments = reads.iter().filter_map(|(_, payment)| *payment);
+        let queries = Vec::from_iter(payments.clone().map(|payment| (payment.actor, payment.id)));
+        let found = client.payment_statuses(&queries, proofs).await;
+        let answers = payments
+            .zip(found)
+            .map(|(payment, read)| Answer::Status { payment, read: read.map(final_status) });
+        times(start.elapsed()).zip(answers).collect()
+    };
+    Call { floor, ended }
+}
+
+/// None if the answer is that no block holds the submission.
+fn final_status(status: PaymentStatus) -> Option<Status> {
+    match status {
+        PaymentStatus::Final { height, index, outcomes } => Some(Status::new(height, index, &outcomes)),
+        PaymentStatus::Pending | PaymentStatus::Expired => None,
     }
 }
 

@@ -102,6 +102,7 @@ impl Cheat {
 
     pub fn spoil_balances(&self, reply: &mut AccountsReply) {
         reply.accounts.iter_mut().for_each(|account| account.balance ^= 1);
+        reply.balances.iter_mut().for_each(|balance| *balance ^= 1);
     }
 
     pub fn spoil_block(&self, mut reply: BlockReply) -> BlockReply {

@@ -102,6 +102,9 @@ impl Validator for Front {
     async fn get_outcomes(&self, request: Request<OutcomesRequest>) -> Reply<OutcomesReply> {
         let mut reply = self.validator.clone().get_outcomes(request.into_inner()).await?;
         reply.get_mut().findings.iter_mut().for_each(|finding| self.cheat.spoil_finding(finding));
+        if self.cheat.lies_at(0) && !reply.get_ref().digest.is_empty() {
+            reply.get_mut().digest = vec![0; 32].into();
+        }
         Ok(reply)
     }
 
