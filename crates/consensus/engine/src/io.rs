@@ -210,18 +210,17 @@ pub enum Route {
 impl Deal {
     pub fn sends(&self) -> impl Iterator<Item = (ValidatorId, &Bytes)> {
         self.pieces.first().and_then(|frame| Piece::shape_in(frame)).into_iter().flat_map(move |shape| {
-            let (relayed, leader, direct) = match self.route {
-                Route::Flat(leader) if shape.is_tiered() => {
-                    (self.plan.flat_pieces(&shape), leader, shape.needed.div_ceil(2))
-                }
-                Route::Circles(leader) => (0..shape.circling, leader, shape.needed),
-                Route::Flat(_) => (0..shape.circling, None, 0),
-                Route::Nowhere => (0..0, None, 0),
+            let (is_flat, leader, direct) = match self.route {
+                Route::Flat(leader) if shape.is_tiered() => (true, leader, shape.needed.div_ceil(2)),
+                Route::Circles(leader) => (false, leader, shape.needed),
+                Route::Flat(_) | Route::Nowhere => (false, None, 0),
             };
-            let direct =
-                leader.into_iter().flat_map(move |leader| (0..direct).map(move |index| (leader, index)));
+            let [covers, _] = shape.covers();
+            let direct = leader
+                .into_iter()
+                .flat_map(move |leader| covers.clone().chain(0..direct).map(move |index| (leader, index)));
             let relayed =
-                relayed.map(move |index| (self.plan.piece_relay(0, &self.label, index, &shape), index));
+                self.plan.dealings(self.label, shape, is_flat).filter(|_| self.route != Route::Nowhere);
             direct.chain(relayed).filter_map(|(to, index)| Some((to, self.pieces.get(index)?)))
         })
     }

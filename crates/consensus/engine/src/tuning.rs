@@ -118,11 +118,11 @@ pub const RESERVE_PATIENCE_MIN: Duration = ms(4);
 pub const RESERVE_PATIENCE_MAX: Duration = ms(120);
 /// How long an author deals flat after the circles have failed it. Each relapse lengthens that.
 pub const FLAT_FIRST: Duration = ms(1000);
+/// A later failure is no relapse. Any pause of the author's own makes everybody ask, and must not keep a calm network flat.
+pub const FLAT_RELAPSE: Duration = ms(2000);
 pub const FLAT_MAX: Duration = ms(256_000);
 /// The last flat piece follows the first by the round trip to the farthest peer. That counts up to this, since a liar can seem far away.
 pub const FLAT_SPREAD_MAX: Duration = ms(400);
-/// How long a peer is not asked for pieces, once it has failed to complete a parcel. Each further failure lengthens that.
-pub const HELPER_REST: Duration = ms(150);
 /// A relay whose own line has no queue draws on its reserve by then in any case, so late relays cost no more.
 pub const RESERVE_PATIENCE_IDLE: Duration = ms(16);
 /// How late a piece must be to count against its relays. Benching those whose lines are full would only fill the others'.

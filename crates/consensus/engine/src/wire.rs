@@ -2,6 +2,7 @@
 
 mod abridging;
 mod check;
+pub(crate) mod covers;
 pub(crate) mod dialect;
 mod erasure;
 mod frames;
@@ -159,6 +160,8 @@ pub enum Message {
     Draining,
     /// Follows each heartbeat of an idle follower, which then needs fewer from other such followers. Since wire version 9.
     Resting,
+    /// Asks one who has sent a parcel's bare pieces for the covers that prove them. Since wire version 9.
+    AskCovers(Label),
 }
 
 /// A committed proposal, and the newest block after it.
@@ -415,6 +418,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Vote { .. } | Self::Quorum { .. } | Self::Pong { .. } | Self::Resting => Lane::Signals,
+            Self::AskCovers(_) => Lane::Signals,
             Self::Heartbeat(heartbeat) if !heartbeat.has_reports() => Lane::Signals,
             // It follows the batches that it names, so nobody asks for one that is on its way.
             Self::Shown(_) => Lane::Batches,

@@ -66,7 +66,14 @@ fn samples() -> Vec<Message> {
             second: Vote { statement: sealed, ..vote },
         })),
         Message::Quorum { epoch, quorum: quorum.clone() },
-        Message::Piece(Box::new(Piece { label, size: 32, signature, index: 33, path, data })),
+        Message::Piece(Box::new(Piece {
+            label,
+            size: 32,
+            signature: Some(signature),
+            index: 33,
+            path,
+            data,
+        })),
         Message::Lacking { label, held: vec![true, false] },
         Message::Plan(Box::new(Plan {
             start: 27,
@@ -138,6 +145,7 @@ fn samples_since_9() -> Vec<Message> {
     let genesis =
         TestNetwork::new(1, 1, 0).genesis(Committee::new(1), "pbft", FaultModel::Byzantine, Timestamp(0));
     let (height, digest) = (Height(3), Digest([4; 32]));
+    let label = Label { author: ValidatorId(5), start: 6, epoch: EpochNumber(7), plan: 8, serial: 9 };
     let (parent, entries_root, state_root) = (digest, digest, digest);
     let header = Header { parent, entries_root, state_root, next_epoch: None, ..genesis.header() };
     vec![
@@ -147,6 +155,15 @@ fn samples_since_9() -> Vec<Message> {
         Message::Headers(vec![header]),
         Message::Draining,
         Message::Resting,
+        Message::Piece(Box::new(Piece {
+            label,
+            size: 1 << 31 | 10,
+            signature: None,
+            index: 11,
+            path: Vec::new(),
+            data: vec![12].into(),
+        })),
+        Message::AskCovers(label),
     ]
 }
 

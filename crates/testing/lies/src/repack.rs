@@ -66,21 +66,26 @@ pub struct Opener {
 impl Opener {
     /// The piece's parcel, and its messages if the piece completes it.
     pub fn take(&mut self, piece: &Piece, frame: &[u8]) -> Option<(&mut Watched, Vec<Message>)> {
-        let (label, (shape, _)) = (piece.label, PieceFrame::read(frame)?.claim()?);
+        let (label, shape) = (piece.label, PieceFrame::read(frame)?.shape()?);
         let is_its = |watched: &Watched| (watched.label, watched.shape) == (label, shape);
         if !self.watched.iter().any(is_its) {
             self.watched.truncate(PARCELS_WATCHED);
             self.watched.push_front(Watched {
                 label,
                 shape,
-                frames: vec![None; shape.pieces],
+                frames: vec![None; shape.covers()[1].end],
                 is_unwanted: false,
             });
         }
         let watched = self.watched.iter_mut().find(|watched| is_its(watched))?;
-        let is_new =
-            watched.frames[usize::from(piece.index)].replace(Bytes::copy_from_slice(frame)).is_none();
-        let is_whole = is_new && watched.frames.iter().flatten().count() == shape.needed;
+        let has_enough = |frames: &[Option<Bytes>]| {
+            let (pieces, covers) = frames.split_at(shape.pieces);
+            pieces.iter().flatten().count() >= shape.needed
+                && (covers.is_empty() || covers.iter().any(Option::is_some))
+        };
+        let had_enough = has_enough(&watched.frames);
+        watched.frames[usize::from(piece.index)] = Some(Bytes::copy_from_slice(frame));
+        let is_whole = !had_enough && has_enough(&watched.frames);
         let parcel = is_whole
             .then(|| {
                 Parcel::rebuild(

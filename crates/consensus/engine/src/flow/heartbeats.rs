@@ -172,7 +172,7 @@ impl Core {
             ping: self.peers.rest.allows_ping().then(|| self.peers.distances.ping(now, peer)).flatten(),
             ..self.heartbeats.newest.clone()
         };
-        self.router.report(now, peer, &mut heartbeat);
+        self.router.report(peer, &mut heartbeat);
         messages::leave_out_newcomers(&mut heartbeat, self.chain.epochs.current().committee());
         self.outbox.send_on(Recipient::One(peer), lane, &Message::Heartbeat(Box::new(heartbeat)));
         if self.peers.rest.is_on() && self.peers[peer].wire >= Some(REST_WIRE_MIN) {

@@ -142,6 +142,7 @@ impl Core {
             Message::Piece(_) => unreachable!("a sound piece is taken as it arrives"),
             Message::Plan(plan) => self.on_plan(from, *plan),
             Message::Lacking { label, held } => self.on_lacking(from, label, &held),
+            Message::AskCovers(label) => self.router.serve_covers(self.now, from, label, &mut self.outbox),
             Message::Resting => self.peers.take_rest(self.now, from),
             Message::Pong { nonce } => self.peers.distances.take_pong(self.now, from, nonce),
             Message::Request(request) => self.on_request(from, request),

@@ -47,7 +47,7 @@ impl Core {
             slow: those(&|its| peers[its].slow),
             voters: those(&is_able),
             sound: those(&|its| self.standing(its) == Standing::Fit),
-            helpers: those(&|its| !is_dated(its) && !peers[its].slow && !peers.is_convicted(now, its)),
+            helpers: those(&|its| !peers[its].slow && !peers.is_convicted(now, its)),
             queueing: peers.line.delay().max(peers.queueing(now)),
             farthest: live
                 .iter()

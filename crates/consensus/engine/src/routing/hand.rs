@@ -15,7 +15,9 @@ use super::wants::Wants;
 use crate::budget::PIECES_BYTES_MAX;
 use crate::tuning::{BLAME_PATIENCE, PIECE_LIFETIME};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Circle, Frames, Label, Lane, Node, Parcel, PieceFrame, Plan, Shape, Tier, ToldKeys};
+use crate::wire::{
+    Circle, Frames, Label, Lane, Node, Parcel, PieceFrame, Plan, Shape, Tier, ToldKeys, covers,
+};
 
 /// Votes and pieces that are under way may still go by an earlier plan.
 const PLANS_KEPT: usize = 8;
@@ -149,12 +151,12 @@ impl Hand {
         self.parcels.get(&serial)
     }
 
-    /// The parcel that `asker` means, and whether it asks for that for the first time.
-    pub fn take_asker(&mut self, asker: ValidatorId, label: &Label) -> Option<(&Held, bool)> {
+    /// The parcel that an asker means, and the plan that it names.
+    pub fn asked_for(&mut self, label: &Label) -> Option<(&mut Held, Option<&Plan>)> {
         let is_current = self.is_of(label.start);
         let held = self.parcels.get_mut(&label.serial).filter(|_| is_current)?;
-        let is_new = held.askers.insert(asker);
-        Some((held, is_new))
+        // One that has no piece can only guess the plan, and asks by that.
+        Some((held, self.plans.of(label).map(|(plan, _)| &**plan)))
     }
 
     /// For the author: deals the flat tier of each parcel from `serial` on, unless it has already.
@@ -162,23 +164,19 @@ impl Hand {
         for held in self.parcels.range_mut(serial..).map(|(_, held)| held).filter(|held| !held.is_flat) {
             let Some((plan, _)) = self.plans.of(&held.label) else { continue };
             held.is_flat = true;
-            for (index, frame) in
-                plan.flat_pieces(&held.shape).filter_map(|index| Some((index, held.frames.get(index)?)))
-            {
-                let relay = plan.piece_relay(0, &held.label, index, &held.shape);
-                outbox.send_frame(
-                    [relay].into_iter().collect(),
-                    Lane::Pieces,
-                    &Bytes::copy_from_slice(frame),
-                );
+            for (to, index) in plan.dealings(held.label, held.shape, true) {
+                let frame = held.frames.get(index).expect("an author keeps all");
+                outbox.send_frame([to].into_iter().collect(), Lane::Pieces, &Bytes::copy_from_slice(frame));
             }
         }
     }
 
     pub fn keep_own(&mut self, now: Time, label: Label, (shape, is_flat): (Shape, bool), pieces: &[Bytes]) {
-        let mut held = Held::new(now, label, shape, (Node::default(), Signature([0; 64])), pieces.len());
+        let mut held = Held::new(now, label, shape, (Node::default(), None), shape.pieces);
         held.is_flat = is_flat;
-        pieces.iter().enumerate().for_each(|(index, frame)| held.keep(index, frame, true));
+        let (pieces, covers) = pieces.split_at(shape.pieces);
+        (0..).zip(pieces).for_each(|(index, frame)| held.keep(index, frame, true));
+        (shape.pieces..).zip(covers).for_each(|(index, frame)| held.frames.keep(index, frame));
         self.ration.charge_serials(now, 1);
         self.ration.charge(now, shape.parcel_bytes);
         self.keep(held);
@@ -230,8 +228,20 @@ impl Hand {
     }
 
     pub fn is_spare(&self, piece: &PieceFrame) -> bool {
-        let is_covered = |held: &Held| held.is_whole() || held.has(piece.index.into());
-        piece.label.serial <= self.floor || self.parcels.get(&piece.label.serial).is_some_and(is_covered)
+        let index = piece.index.into();
+        let is_known =
+            |held: &Held| held.is_whole() || held.has(index) || held.has_cover(&piece.label, index);
+        piece.label.serial <= self.floor || self.parcels.get(&piece.label.serial).is_some_and(is_known)
+    }
+
+    /// The shape that a bare piece states and the index of its cover, if it has to wait for that.
+    pub fn awaited_cover(&self, piece: &PieceFrame) -> Option<(Shape, usize)> {
+        let shape =
+            (piece.signature.is_none() && piece.label.serial > self.floor).then(|| piece.shape())??;
+        let (cover, _) = shape.cover_of(piece.index.into());
+        let held = self.parcels.get(&piece.label.serial);
+        held.is_none_or(|held| !held.is_whole() && !held.has_cover(&piece.label, cover))
+            .then_some((shape, cover))
     }
 
     /// The piece's plan must be known. True if it makes its parcel whole.
@@ -249,17 +259,26 @@ impl Hand {
                 |seat: Seat| seat.plan.piece_relay(seat.circle, &piece.label, index, &held.shape) == me;
             let may_pass = || from == self.author || self.seat(&held.label).is_some_and(is_duty);
             // It is not even checked, unless it may show that its author has signed a rival.
-            let is_surplus =
-                held.is_whole() && piece.signature == held.signature && index < held.shape.pieces;
+            let is_surplus = held.is_whole() && piece.signature == held.signature;
+            if index >= held.shape.pieces {
+                return held.frames.get(index) == Some(frame);
+            }
             held.has(index) && !(from == self.author && held.awaits_flat(index)) || is_surplus && !may_pass()
         };
-        let is_true = serial > self.floor
-            && !self.parcels.get(&serial).is_some_and(is_useless)
-            && self.admit(now, from, piece, epochs)?;
-        let held = self.parcels.get_mut(&serial);
-        let Some(held) = held.filter(|held| held.label == piece.label && index < held.shape.pieces) else {
+        let is_wanted = serial > self.floor && !self.parcels.get(&serial).is_some_and(is_useless);
+        let is_true = is_wanted && self.admit(now, from, piece, epochs)?;
+        // A false piece that is bare counts as none. It proves no offence, since the author may have signed two covers.
+        let is_void = is_wanted && !is_true && piece.signature.is_none();
+        let Some(held) = self.parcels.get_mut(&serial).filter(|held| held.label == piece.label && !is_void)
+        else {
             return Ok(false);
         };
+        if index >= held.shape.pieces {
+            if is_true {
+                take_cover(held, (index, frame), self.plans.seat(me, &piece.label, &self.neighbours), outbox);
+            }
+            return Ok(false);
+        }
         let (tier, is_new) = (held.shape.tier_of(index), is_true && !held.has(index));
         let (seat, was_unsettled) =
             (self.plans.seat(me, &held.label, &self.neighbours), held.review.is_some());
@@ -267,7 +286,7 @@ impl Hand {
         // What a helper sends is not passed on, since neighbours that lack it have asked for their own.
         held.helper = self.wants.helper(serial).or(held.helper);
         let is_repair = held.helper == Some(from) && relay != Some(from);
-        let mut is_waste = is_repair && held.note_repaired();
+        let mut is_waste = false;
         if is_new {
             held.keep(index, frame, relay == Some(me) && tier == Tier::Reserve);
         }
@@ -287,7 +306,7 @@ impl Hand {
                     deal_on(held, (from, index, frame), seat, outbox);
                 }
                 if relay == Some(from) {
-                    is_waste = held.note_shared(now, index, seat);
+                    is_waste = held.note_shared(now, index, seat) && !piece.is_stub();
                     self.neighbours.hear(from);
                 } else if is_new && relay == Some(me) && !is_repair {
                     held.relay(now, index, frame, seat, outbox);
@@ -307,6 +326,9 @@ impl Hand {
         }
         if !is_new || held.count != held.shape.needed {
             return Ok(false);
+        }
+        if !is_repair && !held.seems_flat() {
+            self.neighbours.note_whole(now - held.since);
         }
         self.wants.note_whole(serial, is_repair);
         self.whole.push_back(serial);
@@ -344,17 +366,35 @@ impl Hand {
         piece: &PieceFrame,
         epochs: &EpochChain,
     ) -> Result<bool, Offence> {
+        let (PieceFrame { label, .. }, index) = (piece, usize::from(piece.index));
+        if piece.signature.is_none() {
+            let is_its = |held: &&Held| held.label == *label && piece.shape() == Some(held.shape);
+            return Ok(self.parcels.get(&label.serial).filter(is_its).is_some_and(|held| {
+                let cover = held.frames.get(held.shape.cover_of(index).0);
+                cover.is_some_and(|cover| covers::proves(cover, &held.shape, index, piece.data))
+            }));
+        }
         let forged = || Offence { by: from, what: "it passed on a false piece" };
-        let (PieceFrame { label, signature, .. }, (shape, root)) = (piece, piece.claim().ok_or_else(forged)?);
+        let (shape, signed) = piece.claim().ok_or_else(forged)?;
         let signer = &epochs.current().config.validators[self.author.index()];
-        let check = || piece.is_signed(epochs.network(), signer, root).then_some(()).ok_or_else(forged);
+        let check = || piece.is_signed(epochs.network(), signer, signed).then_some(()).ok_or_else(forged);
+        let (root, signature) = if shape.has_covers() {
+            (covers::contents_in(piece.data), None)
+        } else {
+            (signed, piece.signature)
+        };
         match self.parcels.get_mut(&label.serial) {
             // The signature must be the one that was checked, or the next validator would blame this one for it.
             Some(held)
                 if (held.label, held.shape, held.root, held.signature)
-                    == (*label, shape, root, *signature) =>
+                    == (*label, shape, root, signature)
+                    && !held.has_cover(label, index) =>
             {
-                Ok(true)
+                if shape.has_covers() {
+                    check().map(|()| true)
+                } else {
+                    Ok(true)
+                }
             }
             Some(held) if held.has_rival => Ok(false),
             Some(held) => {
@@ -369,7 +409,7 @@ impl Hand {
                 self.neighbours.note_parcel();
                 self.ration.charge(now, shape.parcel_bytes);
                 let room = shape.needed + self.seat(label).map_or(0, |seat| seat.reserve_max(&shape));
-                self.keep(Held::new(now, *label, shape, (root, *signature), room));
+                self.keep(Held::new(now, *label, shape, (root, signature), room));
                 Ok(self.parcels.contains_key(&label.serial))
             }
         }
@@ -390,10 +430,10 @@ impl Hand {
         held.batches.take().map(|(_, batches)| batches)
     }
 
-    /// How long the relays may wait before they draw on their reserves.
+    /// How long the relays may take to draw on their reserves.
     pub fn reserve_time(&self) -> Duration {
         let has_reserve = self.parcels.last_key_value().is_some_and(|(_, newest)| newest.shape.has_reserve());
-        if has_reserve { self.neighbours.patience } else { Duration::ZERO }
+        if has_reserve { self.neighbours.reserve_time() } else { Duration::ZERO }
     }
 
     /// When it should next ask for a parcel.
@@ -420,8 +460,9 @@ impl Hand {
 
     /// Counts for or against its relays each piece that has had time to come, if the parcels `count` at all.
     pub fn judge(&mut self, now: Time, counts: bool, misses: &mut Misses) {
+        let reserve_time = self.reserve_time();
         let is_due = |held: &&Held| {
-            let spread = if held.seems_flat() { self.wants.flat_spread } else { self.neighbours.patience };
+            let spread = if held.seems_flat() { self.wants.flat_spread } else { reserve_time };
             now - held.since >= BLAME_PATIENCE + spread + line_time(&held.shape)
         };
         for held in
@@ -453,6 +494,15 @@ impl Hand {
 
     pub fn bytes(&self) -> usize {
         self.bytes + self.keys.bytes()
+    }
+}
+
+/// Keeps a new cover that has been checked, and passes it on. The author gives everybody those of the flat tier.
+fn take_cover(held: &mut Held, (index, frame): (usize, &[u8]), seat: Option<Seat>, outbox: &mut Outbox) {
+    held.frames.keep(index, frame);
+    if let Some(seat) = seat.filter(|_| held.shape.covers()[0].contains(&index) && !held.is_flat) {
+        let onward = seat.plan.cover_recipients((seat.me, seat.circle), &held.label, &held.shape);
+        outbox.send_frame(onward, Lane::Pieces, &Bytes::copy_from_slice(frame));
     }
 }
 

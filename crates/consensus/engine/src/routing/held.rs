@@ -11,7 +11,7 @@ use switchyard_types::*;
 
 use super::ration::PARCEL_COST_BYTES;
 use crate::voting::outbox::Outbox;
-use crate::wire::{Circle, Frames, Label, Lane, Node, Plan, Shape, Tier};
+use crate::wire::{Circle, Frames, Label, Lane, Node, Piece, Plan, Shape, Tier};
 
 /// However many relays fail, one sends its circle no more than so many copies of a parcel. Other circles make up the rest.
 const COPIES_MAX: usize = 2;
@@ -47,8 +47,9 @@ pub struct Seat<'a> {
 pub struct Held {
     pub label: Label,
     pub shape: Shape,
+    /// With covers, it is the hash of the contents, and there is no signature.
     pub root: Node,
-    pub signature: Signature,
+    pub signature: Option<Signature>,
     /// The author has signed another parcel for this serial, so no further signature is worth checking.
     pub has_rival: bool,
     pub since: Time,
@@ -60,15 +61,15 @@ pub struct Held {
     pub is_flat: bool,
     /// The flat pieces that have come as planned.
     flat_count: usize,
-    /// Those who have asked for it.
+    /// Those who have asked for it, and for its covers alone.
     pub askers: ValidatorSet,
+    pub cover_askers: ValidatorSet,
     /// Once it is rebuilt, and until the proposal has room for them.
     pub batches: Option<(ProposalId, Vec<Batch>)>,
     /// What the circle's relays have passed on.
     shared: usize,
-    /// Who was last asked for it, and what helpers have sent.
+    /// Who was last asked for it.
     pub helper: Option<ValidatorId>,
-    repaired: usize,
     /// What this validator has passed on to its circle, and what it will as soon as it can.
     passed: usize,
     owed: usize,
@@ -106,7 +107,7 @@ impl Held {
         now: Time,
         label: Label,
         shape: Shape,
-        (root, signature): (Node, Signature),
+        (root, signature): (Node, Option<Signature>),
         room: usize,
     ) -> Self {
         Self {
@@ -122,10 +123,10 @@ impl Held {
             is_flat: false,
             flat_count: 0,
             askers: ValidatorSet::default(),
+            cover_askers: ValidatorSet::default(),
             batches: None,
             shared: 0,
             helper: None,
-            repaired: 0,
             passed: 0,
             owed: 0,
             rounds: 0,
@@ -145,6 +146,14 @@ impl Held {
 
     pub fn has(&self, index: usize) -> bool {
         self.marks.get(index).is_some_and(|mark| mark.is_checked)
+    }
+
+    pub fn has_cover(&self, label: &Label, index: usize) -> bool {
+        index >= self.shape.pieces && self.label == *label && self.frames.get(index).is_some()
+    }
+
+    pub fn covers(&self) -> impl Iterator<Item = &[u8]> {
+        self.shape.covers().into_iter().flatten().filter_map(|index| self.frames.get(index))
     }
 
     pub fn held(&self) -> Vec<bool> {
@@ -200,27 +209,29 @@ impl Held {
     }
 
     /// Notes that a piece has come from the neighbour that should bring it, whether or not it is true or new. True if a
-    /// reserve or a helper has been drawn on for nothing.
+    /// reserve has been drawn on for nothing.
     pub fn note_shared(&mut self, now: Time, index: usize, seat: Seat) -> bool {
         let is_new = !std::mem::replace(&mut self.marks[index].came, true);
         if is_new {
             self.shared += 1;
             self.await_more(now, seat);
         }
-        is_new && self.shared + self.repaired > self.shape.first
-    }
-
-    /// The same for a piece from the helper that was asked.
-    pub fn note_repaired(&mut self) -> bool {
-        self.repaired += 1;
-        self.shared + self.repaired > self.shape.first && self.repaired <= self.shape.needed
+        is_new && self.shared > self.shape.first
     }
 
     /// Passes on a piece of which this validator is the relay, or puts it in reserve.
     pub fn relay(&mut self, now: Time, index: usize, frame: &[u8], seat: Seat, outbox: &mut Outbox) {
         self.marks[index].came = true;
-        let is_owed = self.owed > 0 && self.shared < self.shape.needed + MARGIN;
-        if index < self.shape.first || is_owed {
+        let is_late =
+            self.shape.has_covers() && self.shared >= self.shape.needed && now - self.since >= seat.patience;
+        if index < self.shape.first && is_late {
+            // The reserve has stood in for it, but not at the idle relays.
+            let [all, served] =
+                [false, true].map(|is_reserve| seat.recipients(self.label.author, is_reserve));
+            outbox.send_frame(served, Lane::Pieces, &Piece::stub(self.label, &self.shape, index));
+            let idle = all.iter().filter(|&member| !served.contains(member)).collect();
+            outbox.send_frame(idle, Lane::Pieces, &Bytes::copy_from_slice(frame));
+        } else if index < self.shape.first || self.owed > 0 && self.shared < self.shape.needed + MARGIN {
             self.owed -= usize::from(index >= self.shape.first);
             (self.shared, self.passed) = (self.shared + 1, self.passed + 1);
             outbox.send_frame(
@@ -270,10 +281,10 @@ impl Held {
         self.review = has_more.then(|| now + seat.patience * self.rounds as u32);
     }
 
-    /// As many pieces as one is short of who has `held` those, as far as they are here.
+    /// As many pieces as one is short of who has `held` those, as far as they are here. The covers come first.
     pub fn answer<'a>(&'a self, held: &'a [bool]) -> impl Iterator<Item = &'a [u8]> {
         let short = self.shape.needed.saturating_sub(held.iter().filter(|is_held| **is_held).count());
         let lacking = (0..self.shape.pieces).filter(|&index| held.get(index) != Some(&true));
-        lacking.filter_map(|index| self.frames.get(index)).take(short)
+        self.covers().chain(lacking.filter_map(|index| self.frames.get(index)).take(short))
     }
 }

@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use switchyard_protocol::Probation;
 use switchyard_types::*;
 
 use super::held::line_time;
 use super::{Hand, Router};
-use crate::tuning::{FLAT_FIRST, FLAT_MAX, PIECE_GRACE, PIECE_PATIENCE, QUEUEING_MAX};
+use crate::tuning::{FLAT_FIRST, FLAT_MAX, FLAT_RELAPSE, PIECE_GRACE, PIECE_PATIENCE, QUEUEING_MAX};
 use crate::voting::outbox::Outbox;
 use crate::wire::{Label, Lane, Message};
-
-/// After so many requests for one parcel, it is left to the fetcher.
-const ATTEMPTS_MAX: usize = 4;
 
 /// What an author may send one peer directly, under wire version 8.
 const AUTHOR_BYTES_PER_SECOND: f64 = 6e5;
@@ -37,7 +35,8 @@ impl Router {
         self.hands = hands;
     }
 
-    /// Asks a neighbour, and then peers in other circles. The author only counts who asks, unless it speaks wire version 8.
+    /// Asks each of the parcel's menders in turn, and then leaves it to the fetcher. The author only counts who asks, unless it
+    /// speaks wire version 8.
     fn ask(
         &mut self,
         now: Time,
@@ -47,36 +46,30 @@ impl Router {
     ) {
         let (author, blamed) = (hand.author, self.misses.blamed());
         for (serial, want) in hand.wants.take_due(now, hand.reserve_time()) {
-            match want.asked {
-                Some((helper, _)) => self.repair.note_failure(now, helper),
-                None => self.note_missed(now, author, !blamed.is_empty()),
+            if want.asked.is_none() {
+                self.note_missed(now, author, !blamed.is_empty());
             }
             let (plan, parcel) = (hand.newest_plan(), hand.parcel(serial));
             let guess = Label { author, start: plan.start, epoch: plan.epoch, plan: plan.number, serial };
             let label = parcel.map_or(guess, |its| its.label);
             let lacking = Message::Lacking { label, held: parcel.map(|its| its.held()).unwrap_or_default() };
-            let circle: ValidatorSet =
-                hand.seat(&label).iter().flat_map(|seat| seat.circle().members()).collect();
-            let goes_abroad = want.attempts > 0;
-            let is_candidate = |&peer: &ValidatorId| {
-                !([self.me, author].contains(&peer)
-                    || blamed.contains(peer)
-                    || goes_abroad && circle.contains(peer))
+            let menders = hand.seat(&label).and_then(|seat| seat.plan.menders(self.me, serial));
+            let is_tiered = parcel.is_none_or(|its| its.shape.is_tiered());
+            let is_able = |&(_, mender): &(usize, ValidatorId)| {
+                self.company.helpers.contains(mender) && ![self.me, author].contains(&mender)
             };
-            let candidates = self.company.helpers.iter().filter(is_candidate);
-            let helper = self.repair.helper(now, candidates, &trip_to, serial.wrapping_add(self.me.0.into()));
-            let may_wait = parcel.is_some_and(|its| !its.shape.is_tiered())
-                && helper.is_some_and(|its| circle.contains(its));
-            if !may_wait {
+            let turns = menders.into_iter().flatten().enumerate().take(1 + usize::from(is_tiered));
+            let next = turns.skip(want.attempts).find(is_able);
+            if is_tiered || next.is_none() {
                 outbox.send_to(author, &lacking);
             }
-            if let Some(helper) = helper.filter(|_| want.attempts < ATTEMPTS_MAX) {
+            if let Some((turn, helper)) = next {
                 let patience = trip_to(helper)
-                    + hand.neighbours.patience
+                    + hand.reserve_time()
                     + PIECE_GRACE
                     + parcel.map_or(PIECE_GRACE, |its| line_time(&its.shape));
                 outbox.send_to(helper, &lacking);
-                hand.wants.note_asked(serial, want, (helper, now + patience));
+                hand.wants.note_asked(serial, want, turn, (helper, now + patience));
             }
         }
     }
@@ -100,8 +93,12 @@ impl Router {
     pub fn serve(&mut self, now: Time, from: ValidatorId, label: Label, held: &[bool], outbox: &mut Outbox) {
         let has_room = self.has_room();
         let Some(hand) = self.hands.get_mut(&label.author) else { return };
-        let Some((parcel, is_new)) = hand.take_asker(from, &label) else { return };
-        if !is_new && (label.author != self.me || !parcel.shape.is_tiered()) {
+        let Some((parcel, plan)) = hand.asked_for(&label) else { return };
+        let menders = plan.and_then(|plan| plan.menders(from, label.serial));
+        let is_mender =
+            menders.is_some_and(|[near, far]| near == self.me || far == self.me && parcel.shape.is_tiered());
+        let is_counter = label.author == self.me && parcel.shape.is_tiered();
+        if !(is_mender || label.author == self.me) || !(parcel.askers.insert(from) || is_counter) {
             return;
         }
         let send = |frame| {
@@ -122,16 +119,36 @@ impl Router {
             && (self.flat.holds(now) || has_room && parcel.askers.len() > self.committee.liars_max())
         {
             // Later parcels are on their way through the same circles.
-            self.flat.sight(now, FLAT_FIRST, FLAT_MAX);
             hand.deal_flat_from(label.serial, outbox);
+            self.go_flat(now);
         }
+    }
+
+    /// Answers once for each parcel.
+    pub fn serve_covers(&mut self, now: Time, from: ValidatorId, label: Label, outbox: &mut Outbox) {
+        if let Some((parcel, _)) = self.hands.get_mut(&label.author).and_then(|hand| hand.asked_for(&label))
+            && label.author != self.me
+            && parcel.cover_askers.insert(from)
+            && self.repair.affords(now, from, parcel.covers().map(<[u8]>::len).sum())
+        {
+            for frame in parcel.covers() {
+                outbox.send_frame([from].into_iter().collect(), Lane::Pieces, &Bytes::copy_from_slice(frame));
+            }
+        }
+    }
+
+    fn go_flat(&mut self, now: Time) {
+        if !self.flat.held_within(now, FLAT_RELAPSE) {
+            self.flat = Probation::default();
+        }
+        self.flat.sight(now, FLAT_FIRST, FLAT_MAX);
     }
 
     /// Deals flat for a while longer if more want that than can lie.
     pub(super) fn review_route(&mut self, now: Time) {
         let wanting = self.wanting_flat.iter().filter(|&peer| self.company.live.contains(peer)).count();
         if wanting > self.committee.liars_max() && (self.flat.holds(now) || self.has_room()) {
-            self.flat.sight(now, FLAT_FIRST, FLAT_MAX);
+            self.go_flat(now);
         }
     }
 

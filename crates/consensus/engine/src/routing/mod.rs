@@ -41,7 +41,7 @@ use switchyard_types::*;
 
 use self::blame::{Bench, Misses};
 use self::coding::Coding;
-use self::early::Early;
+use self::early::{Awaited, Early};
 use self::hand::Hand;
 pub use self::hand::Offence;
 use self::repair::Repair;
@@ -58,6 +58,9 @@ use crate::{Deal, Route};
 /// each validator beyond these adds to the least time between two revisions.
 const REVISION_GAP_FROM: usize = 64;
 const REVISION_GAP_PER_VALIDATOR: Duration = Duration::from_millis(2);
+
+/// A lost cover is asked for so many times while as many pieces come as are needed.
+const COVER_ASKINGS: usize = 8;
 
 /// What the router needs to know of the other validators.
 #[derive(Clone, Copy, Default)]
@@ -426,7 +429,9 @@ impl Router {
         for (author, plan) in due.into_iter().filter(|(_, plan)| plan.epoch == epoch) {
             self.adopt(author, plan);
             let hand = &self.hands[&author];
-            frames.extend(self.early.take(|label| label.author == author && hand.has_plan_of(label)));
+            frames.extend(self.early.take(|label, awaited| {
+                awaited == Awaited::Plan && label.author == author && hand.has_plan_of(label)
+            }));
         }
         leader.into_iter().for_each(|leader| self.seat(leader, epoch));
         frames
@@ -451,17 +456,33 @@ impl Router {
         }
         let Some(hand) = self.hands.get_mut(&author).filter(|hand| hand.has_plan_of(&piece.label)) else {
             if !is_past {
-                self.early.keep(from, piece.label, piece.frame);
+                self.early.keep(from, piece, Awaited::Plan);
             }
             return Ok(false);
         };
+        if let Some((shape, cover)) = hand.awaited_cover(piece) {
+            self.early.keep(from, piece, Awaited::Cover(cover));
+            // Whoever passes a piece on has its cover. Each few further pieces have another of them asked.
+            let surplus = self.early.count(&piece.label).checked_sub(shape.needed / 2);
+            if surplus.is_some_and(|surplus| surplus.is_multiple_of(shape.needed / COVER_ASKINGS)) {
+                outbox.send_to(from, &Message::AskCovers(piece.label));
+            }
+            return Ok(false);
+        }
         let bytes = hand.bytes();
-        let taken = hand.take_piece(now, from, piece, epochs, outbox);
+        let mut taken = hand.take_piece(now, from, piece, epochs, outbox);
+        let index = usize::from(piece.index);
+        if hand.parcel(piece.label.serial).is_some_and(|held| held.has_cover(&piece.label, index)) {
+            for (from, frame) in
+                self.early.take(|label, awaited| (label, awaited) == (&piece.label, Awaited::Cover(index)))
+            {
+                let piece = PieceFrame::read(&frame).expect("it has been read before");
+                let is_whole = hand.take_piece(now, from, &piece, epochs, outbox) == Ok(true);
+                taken = taken.map(|was_whole| was_whole || is_whole);
+            }
+        }
         if let Some(held) = hand.parcel(piece.label.serial).filter(|_| taken == Ok(true)) {
             self.repair.note_parcel(held.shape.parcel_bytes, held.seems_flat());
-            if held.helper == Some(from) {
-                self.repair.note_success(from);
-            }
         }
         if hand.bytes() > bytes {
             self.make_room();
@@ -489,13 +510,11 @@ impl Router {
     }
 
     /// Fills in the router's part of this validator's heartbeat to `peer`.
-    pub fn report(&self, now: Time, peer: ValidatorId, heartbeat: &mut Heartbeat) {
+    pub fn report(&self, peer: ValidatorId, heartbeat: &mut Heartbeat) {
         (heartbeat.dealt, heartbeat.blamed) = (self.dealt, self.blamed_before(peer));
         // A validator is not its own relay, so naming itself can mean something else.
         heartbeat.blamed.remove(self.me);
-        if !self.company.is_dated
-            && self.hands.get(&peer).is_some_and(|hand| hand.wants_flat() || self.repair.is_overrun(now))
-        {
+        if !self.company.is_dated && self.hands.get(&peer).is_some_and(|hand| hand.wants_flat()) {
             heartbeat.blamed.insert(self.me);
         }
     }

@@ -15,11 +15,14 @@ use crate::wire::Shape;
 const WASTED_SHARE: f64 = 0.1;
 /// The wait grows by this part if as many pieces are wasted as are needed. Waste shows only several parcels later, so more would swing.
 const GAIN: f64 = 0.4;
+const SPREAD_KEPT: f64 = 0.97;
 /// A relay counts as active for at least so many parcels, since its dealers may fail it in a few.
 const ACTIVE_PARCELS: usize = 4;
 
 pub struct Neighbours {
-    pub patience: Duration,
+    patience: Duration,
+    /// About the longest that the circle has lately taken from a parcel's first piece to its last.
+    spread: Duration,
     /// How long frames wait on this validator's own line.
     pub queueing: Duration,
     pub blamed: ValidatorSet,
@@ -32,6 +35,7 @@ impl Default for Neighbours {
     fn default() -> Self {
         Self {
             patience: RESERVE_PATIENCE_MIN,
+            spread: Duration::ZERO,
             queueing: Duration::ZERO,
             blamed: ValidatorSet::default(),
             heard: Default::default(),
@@ -52,12 +56,23 @@ impl Neighbours {
         self.patience.min(RESERVE_PATIENCE_IDLE + self.queueing * 2)
     }
 
+    /// Waste does not lengthen it beyond the relays' own wait, since liars can send their reserves for nothing.
+    pub fn reserve_time(&self) -> Duration {
+        self.reserve_patience().max(self.spread / 2).min(RESERVE_PATIENCE_MAX)
+    }
+
+    /// The circle has completed a parcel, so long after its first piece.
+    pub fn note_whole(&mut self, took: Duration) {
+        self.spread = self.spread.max(took);
+    }
+
     pub fn active(&self) -> ValidatorSet {
         self.heard[1]
     }
 
     pub fn note_parcel(&mut self) {
         self.patience = self.patience.mul_f64(1.0 - GAIN * WASTED_SHARE).max(RESERVE_PATIENCE_MIN);
+        self.spread = self.spread.mul_f64(SPREAD_KEPT);
         self.parcels += 1;
         if self.parcels.is_multiple_of(ACTIVE_PARCELS) {
             self.heard = [ValidatorSet::default(), self.heard[0]];

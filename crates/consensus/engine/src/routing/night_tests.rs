@@ -54,6 +54,10 @@ enum Harm {
     SilentOverdealing,
     /// They are honest, and lose a third of their time in pauses of up to 32 ms.
     Robbed,
+    /// The first five are honest, and lose half of their time in pauses of up to 64 ms. So does an origin, once a second for 150 ms.
+    Rough,
+    /// They garble every piece that they pass on, and pass on no cover.
+    Garbling,
     /// Every link between sites loses a hundredth of the pieces.
     Lossy,
 }
@@ -101,6 +105,8 @@ struct Night {
     agenda: BinaryHeap<Reverse<(Time, usize, ValidatorId)>>,
     events: Vec<Option<Event>>,
     dice: u64,
+    /// The frames and bytes that the unharmed have received in the second after the harm's first.
+    kinds: BTreeMap<&'static str, (usize, usize)>,
     /// When each parcel was dealt, how many honest validators have it, and when a quorum had.
     parcels: BTreeMap<(ValidatorId, u64), (Time, usize, Option<Time>)>,
 }
@@ -114,6 +120,11 @@ struct Figures {
     /// In that next second, for each byte dealt: what the mean honest validator received, and the busiest one sent.
     received: f64,
     busiest: f64,
+    /// What the median one sent.
+    median: f64,
+    /// The frames and the bytes of each kind that the mean unharmed validator received, for each 1,000 bytes dealt.
+    #[allow(dead_code, reason = "it is printed")]
+    kinds: Vec<(&'static str, f64, f64)>,
     /// The honest validators that the first busy origin has benched in the end, and the others.
     benched: [usize; 2],
 }
@@ -146,7 +157,7 @@ impl Night {
     fn lies(&self, member: ValidatorId) -> bool {
         self.now >= HARM_BEGINS
             && self.victims.contains(member)
-            && !matches!(self.harm, Harm::None | Harm::Robbed | Harm::Lossy)
+            && !matches!(self.harm, Harm::None | Harm::Robbed | Harm::Rough | Harm::Lossy)
     }
 
     /// When the bytes have passed one way of a member's line.
@@ -167,7 +178,7 @@ impl Night {
             counts[to.index()] += 1;
             (counts[to.index()] - 1) / TURN_PACKETS
         });
-        for (to, frame) in frames {
+        for (to, mut frame) in frames {
             let (is_piece, is_far) =
                 (Piece::shape_in(&frame).is_some(), from.index() % sites != to.index() % sites);
             let mut delay = ms(self.map[from.index() % sites][to.index() % sites]) / 2;
@@ -177,6 +188,12 @@ impl Night {
                 _ if is_lost => continue,
                 _ if !self.lies(from) => {}
                 Harm::Overdealing => {}
+                Harm::Garbling if PieceFrame::read(&frame).is_some_and(|its| its.signature.is_none()) => {
+                    frame = [&frame[..frame.len() - 1], &[!frame[frame.len() - 1]]].concat().into();
+                    if PieceFrame::read(&frame).is_none() {
+                        continue;
+                    }
+                }
                 Harm::Late => delay += ms(35),
                 Harm::Selective if !self.starved.contains(to) => {}
                 _ => continue,
@@ -206,10 +223,21 @@ impl Night {
             }
             Message::Piece(_) => {
                 let piece = PieceFrame::read(frame).unwrap();
+                if (ms(1000)..ms(2000)).contains(&(now - HARM_BEGINS)) && !self.victims.contains(me) {
+                    let kind = match piece.shape() {
+                        None => "stubs",
+                        Some(shape) if usize::from(piece.index) >= shape.pieces => "covers",
+                        Some(_) if router.is_spare(&piece) => "spare pieces",
+                        Some(_) => "needed pieces",
+                    };
+                    let (frames, bytes) = self.kinds.entry(kind).or_default();
+                    (*frames, *bytes) = (*frames + 1, *bytes + frame.len());
+                }
                 // Other tests rebuild parcels, which would take most of the time here.
                 let is_whole = router.take_piece(now, from, &piece, &self.epochs, outbox).unwrap();
                 let Label { author, serial, .. } = piece.label;
-                if is_whole && (self.harm == Harm::Robbed || !self.victims.contains(me)) {
+                if is_whole && (matches!(self.harm, Harm::Robbed | Harm::Rough) || !self.victims.contains(me))
+                {
                     let (_, holders, reached) = self.parcels.get_mut(&(author, serial)).unwrap();
                     *holders += 1;
                     *reached = reached.or((*holders == self.epochs.current().quorum()).then_some(now));
@@ -230,6 +258,7 @@ impl Night {
             Message::Lacking { .. }
                 if self.machines[me.index()].line_free[0] - now > crate::tuning::QUEUEING_MAX => {}
             Message::Lacking { label, held } => router.serve(now, from, label, &held, outbox),
+            Message::AskCovers(label) => router.serve_covers(now, from, label, outbox),
             Message::Heartbeat(heartbeat) => router.take_heartbeat(now, from, &heartbeat),
             other => panic!("a router sent {other:?}"),
         }
@@ -256,6 +285,11 @@ impl Night {
             frames.extend(
                 to.into_iter().filter(|&to| !self.victims.contains(to)).map(|to| (to, frame.clone())),
             );
+        }
+        // Liars cannot sign covers, but a lying leader is sent the circles' ones with a flat parcel.
+        for index in held.shape.covers()[0].clone().filter(|_| held.is_flat && rank == 0) {
+            let frame = Bytes::copy_from_slice(held.frames.get(index).unwrap());
+            frames.splice(..0, plan.members().map(|to| (to, frame.clone())));
         }
         for (to, frame) in frames {
             let sites = self.map.len();
@@ -293,7 +327,7 @@ impl Night {
                 && (is_author(me) || is_author(peer) || self.harm == Harm::Begging)
         }) {
             let mut heartbeat = Heartbeat::default();
-            router.report(now, peer, &mut heartbeat);
+            router.report(peer, &mut heartbeat);
             if slanders {
                 heartbeat.blamed = all.iter().filter(|&its| !self.victims.contains(its)).collect();
             }
@@ -325,10 +359,16 @@ impl Night {
 
     /// When a robbed machine next runs.
     fn resumes(&mut self, member: ValidatorId) -> Time {
-        let is_robbed = self.harm == Harm::Robbed && self.victims.contains(member) && self.now >= HARM_BEGINS;
+        let (is_rough, since) = (self.harm == Harm::Rough, self.now - HARM_BEGINS);
+        if is_rough && member == AUTHORS[1].0 && (500..650).contains(&since.subsec_millis()) {
+            return HARM_BEGINS + ms(since.as_secs() * 1000 + 650);
+        }
+        let is_robbed = (is_rough || self.harm == Harm::Robbed)
+            && self.victims.contains(member)
+            && self.now >= HARM_BEGINS;
         while is_robbed && self.machines[member.index()].paused.1 <= self.now {
             let begins = self.machines[member.index()].paused.1 + Duration::from_micros(self.roll(30_000));
-            let pause = Duration::from_micros(self.roll(32_000) >> self.roll(4));
+            let pause = Duration::from_micros(self.roll(32_000) << u64::from(is_rough) >> self.roll(4));
             self.machines[member.index()].paused = (begins, begins + pause);
         }
         let (begins, ends) = self.machines[member.index()].paused;
@@ -389,6 +429,7 @@ fn night(map: &'static [&'static [u64]], harm: Harm, place: Place, rarity: usize
     let genesis = TestNetwork::new(1, 1, 0).genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(0));
     let is_harmless = matches!(harm, Harm::None | Harm::Lossy);
     let victims = if is_harmless { ValidatorSet::default() } else { victims(place, map.len()) };
+    let victims: ValidatorSet = victims.iter().take(if harm == Harm::Rough { 5 } else { 16 }).collect();
     let mut night = Night {
         map,
         harm,
@@ -402,6 +443,7 @@ fn night(map: &'static [&'static [u64]], harm: Harm, place: Place, rarity: usize
         agenda: BinaryHeap::new(),
         events: Vec::new(),
         dice: 1,
+        kinds: BTreeMap::new(),
         parcels: BTreeMap::new(),
     };
     for member in committee.validators() {
@@ -426,7 +468,9 @@ fn night(map: &'static [&'static [u64]], harm: Harm, place: Place, rarity: usize
     let dealt_bytes = (AUTHORS.iter().map(|(_, rate, _)| rate).sum::<usize>() / rarity) as f64;
     let honest =
         committee.validators().filter(|&its| !night.lies(its)).map(|its| night.machines[its.index()].bytes);
-    let honest = Vec::from_iter(honest);
+    let mut honest = Vec::from_iter(honest);
+    honest.sort_unstable();
+    let each = |count: usize| count as f64 * 1000.0 / dealt_bytes / (VALIDATORS - victims.len()) as f64;
     let bench = &night.routers[AUTHORS[1].0.index()].bench;
     let benched = |lies| {
         committee
@@ -436,6 +480,12 @@ fn night(map: &'static [&'static [u64]], harm: Harm, place: Place, rarity: usize
     };
     Figures {
         benched: [false, true].map(benched),
+        median: honest[honest.len() / 2][0] as f64 / dealt_bytes,
+        kinds: night
+            .kinds
+            .iter()
+            .map(|(kind, (frames, bytes))| (*kind, each(*frames), each(*bytes)))
+            .collect(),
         first: waits(0),
         later: waits(1),
         received: honest.iter().map(|[_, bytes]| bytes).sum::<usize>() as f64
@@ -464,7 +514,12 @@ fn expect(
 #[test]
 fn a_calm_night_is_sent_no_reserve() {
     let figures = expect(WAN5, Harm::None, Place::Third, [85, 85]);
-    assert!(figures.received < 1.35, "{figures:?}");
+    assert!(figures.received < 1.12 && figures.busiest < figures.median * 1.35, "{figures:?}");
+}
+
+#[test]
+fn relays_that_garble_their_pieces_cost_a_detour() {
+    expect(WAN5, Harm::Garbling, Place::Third, [450, 200]);
 }
 
 #[test]
@@ -510,7 +565,10 @@ fn liars_that_starve_too_few_to_be_believed_cost_only_a_detour() {
 )]
 fn table() {
     let mut cases = vec![(Harm::None, Place::Third), (Harm::Lossy, Place::Third)];
-    cases.extend([Harm::Robbed, Harm::Late, Harm::Begging, Harm::Selective].map(|harm| (harm, Place::Third)));
+    cases.extend(
+        [Harm::Rough, Harm::Robbed, Harm::Garbling, Harm::Late, Harm::Begging, Harm::Selective]
+            .map(|harm| (harm, Place::Third)),
+    );
     cases.extend(
         [Place::Third, Place::Site, Place::Home, Place::Majorities].map(|place| (Harm::Silent, place)),
     );

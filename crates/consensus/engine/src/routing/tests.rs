@@ -1,9 +1,11 @@
 //! Routers alone, joined by wires that take no time.
 
+mod covers;
+
 use std::collections::VecDeque;
 
 use super::*;
-use crate::tuning::{BLAME_PATIENCE, PIECE_PATIENCE, RELAY_PATIENCE};
+use crate::tuning::{PIECE_PATIENCE, RELAY_PATIENCE};
 use crate::wire::{BatchNumber, LadenNote, Lane, Piece, Shape, WireNote};
 use crate::{Output, Recipient, ms};
 
@@ -61,7 +63,7 @@ impl Network {
         let distance = |one, other| Some(ms(if site(one) == site(other) { 2 } else { 70 }));
         for member in all.iter() {
             let mut heartbeat = Heartbeat::default();
-            self.routers[member.index()].report(self.now, LEADER, &mut heartbeat);
+            self.routers[member.index()].report(LEADER, &mut heartbeat);
             self.routers[member.index()].review(
                 self.now,
                 Company { live: all, voters: all, sound: all, helpers: all, ..Company::default() },
@@ -148,6 +150,7 @@ impl Network {
                     Message::Lacking { label, held } => {
                         router.serve(self.now, from, label, &held, &mut outbox)
                     }
+                    Message::AskCovers(label) => router.serve_covers(self.now, from, label, &mut outbox),
                     other => panic!("a router sent {other:?}"),
                 }
                 under_way.push_back((to, outbox));
@@ -229,7 +232,7 @@ fn every_piece_fits_a_packet() {
         assert_eq!(frames.len(), Shape::of(bytes).unwrap().pieces);
         let (shape, label) = (Shape::new(bytes, true).unwrap(), PieceFrame::read(&frames[0]).unwrap().label);
         let tiered = Piece::cut_to(network.epochs.network(), &network.key, label, shape, vec![1; bytes]);
-        assert!(tiered.iter().all(|frame| frame.len() == shape.frame_bytes()));
+        assert!(tiered[..shape.pieces].iter().all(|frame| frame.len() == shape.frame_bytes()));
         let frames = [frames, tiered].concat();
         assert!(frames.iter().all(|frame| frame.len() <= Lane::Pieces.frame_bytes_max()), "{bytes} bytes");
     }
@@ -252,7 +255,7 @@ fn an_origins_batch_reaches_everybody_for_under_twice_its_bytes_and_the_leader_s
     let leaders_plan = network.routers[0].plan().cloned();
     network.sent_bytes.fill(0);
     (0..20).for_each(|_| assert_eq!(network.deal_batch(ORIGIN, 60_000).len(), VALIDATORS - 1));
-    assert!(network.sent_bytes[ORIGIN.index()] < 20 * 60_000 * 19 / 10, "{:?}", network.sent_bytes);
+    assert!(network.sent_bytes[ORIGIN.index()] < 20 * 60_000 * 3 / 2, "{:?}", network.sent_bytes);
     assert_eq!(network.sent_bytes[LEADER.index()], 0);
     assert_eq!(network.routers[0].plan().cloned(), leaders_plan);
 }
@@ -337,32 +340,28 @@ fn sixteen_withholders_are_made_up_for_by_asking_until_they_are_benched() {
 }
 
 #[test]
-fn relays_are_blamed_only_for_pieces_that_are_still_missing_a_while_after_the_first() {
+fn relays_are_blamed_only_for_pieces_that_are_still_missing_a_while_after_the_asking() {
     let shape = Shape::of(100_000).unwrap();
-    for (lateness, is_blamed) in [(BLAME_PATIENCE, false), (BLAME_PATIENCE + RELAY_PATIENCE, true)] {
+    for (lateness, is_blamed) in [(RELAY_PATIENCE / 2, false), (RELAY_PATIENCE, true)] {
         let mut network = Network::new();
         network.deal(1);
         let (frames, plan) = (network.cut(2, vec![0; 100_000]), network.routers[0].plan().unwrap().clone());
         let (own, label) = (plan.circle_of(ValidatorId(0)).unwrap(), label_of(&plan, 2));
         let relay = |index| plan.piece_relay(own, &label, index, &shape);
-        for (wait, are_late) in [(Duration::ZERO, false), (lateness, true)] {
-            network.now = network.now + wait;
-            network.routers[0].mend(network.now, |_| ms(70), &mut Outbox::default());
+        let (router, asked, outbox) =
+            (&mut network.routers[0], network.now + PIECE_PATIENCE, &mut Outbox::default());
+        for (now, are_late) in [(network.now, false), (asked + lateness, true)] {
+            router.mend(now.min(asked), |_| ms(70), outbox);
+            router.mend(now, |_| ms(70), outbox);
             let is_due = |index: &usize| plan.circles[own].relays[1..5].contains(&relay(*index)) == are_late;
             for index in (0..frames.len()).filter(is_due) {
-                let from = plan.piece_relay(
-                    if relay(index) == ValidatorId(0) { 0 } else { own },
-                    &label,
-                    index,
-                    &shape,
-                );
-                let outbox = &mut Outbox::default();
-                take(&mut network.routers[0], network.now, (from, &frames[index]), &network.epochs, outbox)
-                    .ok();
+                let from =
+                    plan.piece_relay(if relay(index) == router.me { 0 } else { own }, &label, index, &shape);
+                take(router, now, (from, &frames[index]), &network.epochs, outbox).ok();
             }
         }
-        network.routers[0].mend(network.now + RELAY_PATIENCE, |_| ms(70), &mut Outbox::default());
-        assert_eq!(!network.routers[0].misses.blamed().is_empty(), is_blamed);
+        router.mend(asked + RELAY_PATIENCE, |_| ms(70), outbox);
+        assert_eq!((router.parcels_missed, !router.misses.blamed().is_empty()), (1, is_blamed));
     }
 }
 
@@ -490,33 +489,45 @@ fn the_author_mends_a_parcel_once_for_each_circle() {
 }
 
 #[test]
-fn a_beggar_gets_one_copy_from_each_peer_and_all_beggars_together_half_of_what_is_dealt() {
+fn a_beggar_gets_one_copy_from_each_of_its_two_menders() {
+    for is_dated in [false, true] {
+        let (mut network, beggar) = (Network::new(), ValidatorId(10));
+        network.routers.iter_mut().for_each(|router| router.company.is_dated = is_dated);
+        network.deal(28_000);
+        let label = Label { author: LEADER, start: 1, epoch: network.epoch(), plan: 1, serial: 1 };
+        network.sent_bytes.fill(0);
+        for _ in 0..5 {
+            network.now = network.now + ms(100);
+            let mut outbox = Outbox::default();
+            outbox.send(Recipient::Others, &Message::Lacking { label, held: Vec::new() });
+            network.carry(beggar, outbox);
+        }
+        network.sent_bytes[beggar.index()] = 0;
+        let copies: Vec<_> = network.sent_bytes.iter().filter(|bytes| **bytes > 0).collect();
+        assert!(copies.len() == 2 && copies.iter().all(|bytes| **bytes < 35_000), "{:?}", network.sent_bytes);
+    }
+}
+
+#[test]
+fn all_beggars_together_get_from_a_dealer_half_of_what_is_dealt() {
     const PARCELS: usize = 200;
-    let (mut network, helper) = (Network::new(), ValidatorId(0));
-    let mut beg = |beggars: std::ops::Range<u16>| {
+    let (mut network, dealer) = (Network::new(), ValidatorId(8));
+    let mut beg = || {
         network.deal_batch(ORIGIN, 28_000);
-        let label = Label {
-            author: ORIGIN,
-            ..label_of(
-                network.routers[ORIGIN.index()].own_plan().unwrap(),
-                network.routers[ORIGIN.index()].dealt,
-            )
-        };
+        let origin = &network.routers[ORIGIN.index()];
+        let label = Label { author: ORIGIN, ..label_of(origin.own_plan().unwrap(), origin.dealt) };
         network.now = network.now + ms(100);
         network.review();
         let mut outbox = Outbox::default();
-        for beggar in beggars.cycle().take(80).map(ValidatorId) {
-            network.routers[helper.index()].serve(network.now, beggar, label, &[], &mut outbox);
+        for beggar in (10..26).cycle().take(80).map(ValidatorId) {
+            network.routers[dealer.index()].serve(network.now, beggar, label, &[], &mut outbox);
         }
-        sends(helper, outbox).iter().map(|(_, frame)| frame.len()).sum::<usize>()
+        sends(dealer, outbox).iter().map(|(_, frame)| frame.len()).sum::<usize>()
     };
-    let copy = beg(10..11);
-    assert!((28_000..35_000).contains(&copy), "{copy}");
     // They first use up what they have saved.
-    (0..10).for_each(|_| _ = beg(10..26));
-    let given: usize = (0..PARCELS).map(|_| beg(10..26)).sum();
+    (0..100).for_each(|_| _ = beg());
+    let given: usize = (0..PARCELS).map(|_| beg()).sum();
     assert!((PARCELS * 28_000 * 4 / 10..PARCELS * 28_000 * 6 / 10).contains(&given), "{given}");
-    assert!(network.routers[helper.index()].repair.is_overrun(network.now));
 }
 
 #[test]
@@ -533,8 +544,20 @@ fn no_third_of_the_relays_holds_too_many_flat_pieces() {
     }
 }
 
+/// Gives everybody the covers of the origin's newest parcel that liars would need, and could have if the origin helped them.
+fn leak_covers(network: &mut Network, tier: usize) {
+    let (router, mut outbox) = (&network.routers[ORIGIN.index()], Outbox::default());
+    let held = router.hands[&ORIGIN].parcel(router.dealt).unwrap();
+    for index in held.shape.covers()[tier].clone() {
+        let others = router.company.live.iter().filter(|&its| its != ORIGIN).collect();
+        outbox.send_frame(others, Lane::Pieces, &Bytes::copy_from_slice(held.frames.get(index).unwrap()));
+    }
+    network.carry(ORIGIN, outbox);
+}
+
 /// The flat pieces of the origin's newest parcel, each with its relay. Whoever has rebuilt the parcel can work them out.
-fn flat_tier(network: &Network) -> Vec<(ValidatorId, Bytes)> {
+fn flat_tier(network: &mut Network) -> Vec<(ValidatorId, Bytes)> {
+    leak_covers(network, 1);
     let router = &network.routers[ORIGIN.index()];
     let (plan, held) = (router.own_plan().unwrap(), router.hands[&ORIGIN].parcel(router.dealt).unwrap());
     let piece = |index| {
@@ -551,8 +574,9 @@ fn flat_pieces_that_liars_deal_are_not_passed_on_and_change_nobodys_mind() {
     network.routers.iter_mut().for_each(|router| _ = router.busy.insert(ORIGIN));
     for _ in 0..12 {
         network.deal_batch(ORIGIN, 60_000);
+        let pieces = flat_tier(&mut network);
         network.sent_bytes.fill(0);
-        for (relay, frame) in flat_tier(&network) {
+        for (relay, frame) in pieces {
             let (from, to) =
                 if liars.contains(relay) { (relay, honest.clone()) } else { (ValidatorId(10), vec![relay]) };
             let mut outbox = Outbox::default();
@@ -572,6 +596,7 @@ fn a_liar_cannot_send_a_flat_parcel_through_the_circles_too() {
     let (mut network, liar) = (Network::new(), ValidatorId(10));
     network.routers[ORIGIN.index()].flat.strike(network.now, ms(1000));
     assert_eq!(network.deal_batch(ORIGIN, 60_000).len(), VALIDATORS - 1);
+    leak_covers(&mut network, 0);
     let (router, mut outbox) = (&network.routers[ORIGIN.index()], Outbox::default());
     let (plan, held) = (router.own_plan().unwrap(), router.hands[&ORIGIN].parcel(1).unwrap());
     for index in 0..held.shape.circling {
@@ -587,7 +612,7 @@ fn a_liar_cannot_send_a_flat_parcel_through_the_circles_too() {
 fn a_relay_passes_on_its_authors_flat_piece_once_although_a_liar_was_quicker_and_never_a_false_one() {
     let mut network = Network::new();
     network.deal_batch(ORIGIN, 60_000);
-    let (relay, frame) = flat_tier(&network).into_iter().find(|(relay, _)| *relay != LEADER).unwrap();
+    let (relay, frame) = flat_tier(&mut network).into_iter().find(|(relay, _)| *relay != LEADER).unwrap();
     let false_one = [&frame[..frame.len() - 1], &[!frame[frame.len() - 1]]].concat();
     let passed =
         [(LEADER, &frame[..]), (ORIGIN, &false_one), (ORIGIN, &frame), (ORIGIN, &frame)].map(|sent| {
@@ -598,9 +623,7 @@ fn a_relay_passes_on_its_authors_flat_piece_once_although_a_liar_was_quicker_and
     assert_eq!(passed, [0, 0, VALIDATORS - 2, 0]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it would wait")]
 fn relays_that_pass_on_their_reserves_for_nothing_do_not_put_off_a_later_asking() {
     let (mut network, me) = (Network::new(), ValidatorId(0));
     let liars = [5, 10, 15, 20, 25].map(ValidatorId);

@@ -125,7 +125,7 @@ impl Wants {
         due
     }
 
-    pub fn note_asked(&mut self, serial: u64, want: Want, asked: (ValidatorId, Time)) {
-        self.by_serial.insert(serial, Want { asked: Some(asked), attempts: want.attempts + 1, ..want });
+    pub fn note_asked(&mut self, serial: u64, want: Want, turn: usize, asked: (ValidatorId, Time)) {
+        self.by_serial.insert(serial, Want { asked: Some(asked), attempts: turn + 1, ..want });
     }
 }

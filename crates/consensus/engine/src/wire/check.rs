@@ -37,7 +37,7 @@ impl Message {
             Self::Evidence(evidence) => Some(evidence.epoch),
             Self::Plan(plan) => Some(plan.epoch),
             Self::Piece(piece) => Some(piece.label.epoch),
-            Self::Lacking { label, .. } => Some(label.epoch),
+            Self::Lacking { label, .. } | Self::AskCovers(label) => Some(label.epoch),
             _ => None,
         }
     }
@@ -61,7 +61,7 @@ impl Message {
             }
             Self::Evidence(evidence) => members(committee, [evidence.first.signer, evidence.second.signer]),
             Self::Piece(piece) => members(committee, [piece.label.author]),
-            Self::Lacking { label, .. } => members(committee, [label.author]),
+            Self::Lacking { label, .. } | Self::AskCovers(label) => members(committee, [label.author]),
             Self::FetchedManifest { origin, .. } => members(committee, [*origin]),
             Self::Plan(plan) => {
                 members(committee, plan.circles.iter().flat_map(|circle| circle.members()))?;

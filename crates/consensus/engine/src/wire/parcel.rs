@@ -2,7 +2,7 @@
 //!
 //! The first pieces are the parcel's bytes and the rest are Reed-Solomon parity, so any [`Shape::needed`] of them
 //! rebuild it. The author signs a Merkle root of the pieces, and each piece carries that signature and its own path.
-//! So a piece can be checked alone, before it is stored or passed on.
+//! So a piece can be checked alone, before it is stored or passed on. A large parcel has [covers](super::covers) instead.
 
 use std::io;
 
@@ -16,9 +16,11 @@ use switchyard_types::*;
 use super::abridging::Abridged;
 use super::packing::{EXPANSION_MAX, pack, unpack};
 use super::shape::{NOTE_BYTES_MAX, PARCEL_BYTES_MAX};
-use super::{Abridger, BatchNumber, Message, PieceFrame, Shape, SignedMark, ToldKeys, WireNote, erasure};
+use super::{
+    Abridger, BatchNumber, Message, PieceFrame, Shape, SignedMark, ToldKeys, WireNote, covers, erasure,
+};
 
-const STRIPS: usize = 8;
+pub(super) const STRIPS: usize = 8;
 const STRIP_BYTES: usize = PIECE_FRAME_BYTES.div_ceil(STRIPS).next_multiple_of(64);
 const STRIP: HashDomain = HashDomain::new("switchyard 3 strip");
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
@@ -44,7 +46,7 @@ pub enum Parcel {
 
 /// What travels in front of a parcel's batches.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Cover {
+enum Front {
     /// Its proposal leaves out the ids that follow from the batches.
     Note(WireNote, Option<SignedMark>),
     Batch(BatchNumber),
@@ -72,12 +74,14 @@ pub struct Label {
     pub serial: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A piece or a cover.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub label: Label,
     /// The parcel's [`Shape::size`].
     pub size: u32,
-    pub signature: Signature,
+    /// A piece that a cover proves has none, and no path.
+    pub signature: Option<Signature>,
     pub index: u16,
     /// From the leaf upward.
     pub path: Vec<Node>,
@@ -85,7 +89,37 @@ pub struct Piece {
     pub data: Bytes,
 }
 
-fn node(domain: HashDomain, bytes: &[u8]) -> Node {
+/// Set in a frame's size if it has no signature and no path. Since wire version 9.
+pub(super) const IS_BARE: u32 = 1 << 30;
+
+impl BorshSerialize for Piece {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { label, size, signature, index, path, data } = self;
+        match signature {
+            Some(signature) => (label, size & !IS_BARE, signature, index, path, data).serialize(writer),
+            None => {
+                (label, size | IS_BARE, index, data.len() as u16).serialize(writer)?;
+                writer.write_all(data)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for Piece {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (label, size): (_, u32) = BorshDeserialize::deserialize_reader(reader)?;
+        if size & IS_BARE == 0 {
+            let (signature, index, path, data) = BorshDeserialize::deserialize_reader(reader)?;
+            return Ok(Self { label, size, signature: Some(signature), index, path, data });
+        }
+        let (index, data_bytes): (_, u16) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut data = vec![0; data_bytes.into()];
+        reader.read_exact(&mut data)?;
+        Ok(Self { label, size: size & !IS_BARE, signature: None, index, path: Vec::new(), data: data.into() })
+    }
+}
+
+pub(super) fn node(domain: HashDomain, bytes: &[u8]) -> Node {
     half(domain.hash(bytes).0)
 }
 
@@ -95,11 +129,15 @@ fn half(digest: [u8; 32]) -> Node {
 
 /// Hashing is slow along one short input, and quick across several. A parcel's signed length gives that of the `data`, so the
 /// zeros after it hide nothing.
-fn leaf(data: &[u8]) -> Node {
+pub(super) fn strips(data: &[u8]) -> [Node; STRIPS] {
     let (mut strips, mut halves) = ([[0; STRIP_BYTES]; STRIPS], [Node::default(); STRIPS]);
     strips.as_flattened_mut()[..data.len()].copy_from_slice(data);
     hash_each(&STRIP, STRIPS, |strip| &strips[strip], |strip, digest| halves[strip] = half(digest));
-    node(LEAF, halves.as_flattened())
+    halves
+}
+
+fn leaf(data: &[u8]) -> Node {
+    node(LEAF, strips(data).as_flattened())
 }
 
 fn branch(pair: [Node; 2]) -> Node {
@@ -129,7 +167,7 @@ impl Piece {
         Self::sign_all(network, key, label, shape, data)
     }
 
-    /// The frames for this `data`, whether or not it is a parcel's.
+    /// The frames for this `data`, whether or not it is a parcel's, and then those of any covers.
     pub fn sign_all(
         network: &NetworkId,
         key: &SecretKey,
@@ -137,21 +175,52 @@ impl Piece {
         shape: Shape,
         data: Vec<Bytes>,
     ) -> Vec<Bytes> {
+        let size = shape.size();
+        let sign =
+            |root| Some(key.sign(&Context::new(Purpose::Parcel, network), &signed_bytes(label, size, root)));
+        if shape.has_covers() {
+            let covers = covers::of(shape, &data);
+            let frame = |(index, data): (usize, Bytes)| {
+                let signature = if index < shape.pieces { None } else { sign(covers::root(index, &data)) };
+                Message::Piece(Box::new(Self {
+                    label,
+                    size,
+                    signature,
+                    index: index as u16,
+                    path: Vec::new(),
+                    data,
+                }))
+                .encode()
+            };
+            return data.into_iter().chain(covers).enumerate().map(frame).collect();
+        }
         let mut leaves: Vec<_> = data.iter().map(|its| leaf(its)).collect();
         leaves.resize(1 << shape.depth, Node::default());
         let above = |level: &Vec<Node>| {
             (level.len() > 1).then(|| level.as_chunks().0.iter().copied().map(branch).collect())
         };
         let levels: Vec<_> = std::iter::successors(Some(leaves), above).collect();
-        let size = shape.size();
-        let signed = signed_bytes(label, size, levels[shape.depth][0]);
-        let signature = key.sign(&Context::new(Purpose::Parcel, network), &signed);
+        let signature = sign(levels[shape.depth][0]);
         let frame = |(index, data): (usize, Bytes)| {
             let path = (0..shape.depth).map(|level| levels[level][(index >> level) ^ 1]).collect();
             let piece = Self { label, size, signature, index: index as u16, path, data };
             Message::Piece(Box::new(piece)).encode()
         };
         data.into_iter().enumerate().map(frame).collect()
+    }
+
+    /// The frame of a [stub](PieceFrame::is_stub).
+    pub fn stub(label: Label, shape: &Shape, index: usize) -> Bytes {
+        let (size, index) = (shape.size(), index as u16);
+        Message::Piece(Box::new(Self {
+            label,
+            size,
+            signature: None,
+            index,
+            path: Vec::new(),
+            data: Bytes::new(),
+        }))
+        .encode()
     }
 
     /// The shape that a frame states, if it is a piece's.
@@ -161,20 +230,40 @@ impl Piece {
 }
 
 impl PieceFrame<'_> {
-    /// The shape and the root that the piece claims. None if it fits no parcel.
-    pub fn claim(&self) -> Option<(Shape, Node)> {
+    /// The shape that it states, if it fits that as a piece or a cover.
+    pub fn shape(&self) -> Option<Shape> {
         let (shape, index) = (Shape::of_size(self.size)?, usize::from(self.index));
+        let is_cover = index >= shape.pieces;
+        let data_bytes = if is_cover { covers::bytes(shape.covered(index)?.len()) } else { shape.data_bytes };
+        let is_signed = is_cover || !shape.has_covers();
+        (self.signature.is_some() == is_signed
+            && self.path.len() == shape.depth
+            && self.data.len() == data_bytes)
+            .then_some(shape)
+    }
+
+    /// The shape and the root that a signed piece or a cover claims. None if it fits no parcel.
+    pub fn claim(&self) -> Option<(Shape, Node)> {
+        let (shape, index) = (self.signature.and(self.shape())?, usize::from(self.index));
+        if shape.has_covers() {
+            return Some((shape, covers::root(index, self.data)));
+        }
         let climb = |below, (level, &beside): (usize, &Node)| {
             branch(if index >> level & 1 == 0 { [below, beside] } else { [beside, below] })
         };
-        (index < shape.pieces && self.path.len() == shape.depth && self.data.len() == shape.data_bytes)
-            .then(|| (shape, self.path.iter().enumerate().fold(leaf(self.data), climb)))
+        Some((shape, self.path.iter().enumerate().fold(leaf(self.data), climb)))
     }
 
     #[must_use]
     pub fn is_signed(&self, network: &NetworkId, signer: &PublicKey, root: Node) -> bool {
-        let signed = signed_bytes(self.label, self.size, root);
-        signer.verifies(&Context::new(Purpose::Parcel, network), &signed, &self.signature)
+        let (context, signed) =
+            (Context::new(Purpose::Parcel, network), signed_bytes(self.label, self.size, root));
+        self.signature.is_some_and(|signature| signer.verifies(&context, &signed, &signature))
+    }
+
+    /// A piece that a cover proves may be sent without its data, to a circle that has enough. That shows that its relay runs.
+    pub fn is_stub(&self) -> bool {
+        self.signature.is_none() && self.data.is_empty()
     }
 }
 
@@ -189,7 +278,7 @@ fn rename(note: &mut WireNote, batches: &[Batch], old: fn(&Batch) -> BatchId, ne
     }
 }
 
-impl Cover {
+impl Front {
     fn batches(&self) -> usize {
         let Self::Note(note, _) = self else { return 1 };
         let named = note.proposals.first().map_or(&[][..], |proposal| &proposal.batches);
@@ -223,23 +312,23 @@ impl Parcel {
 
     /// The bytes that are cut into pieces. Zeros pad them to a fixed part of the batches' length.
     pub fn contents(&self, now: Time, abridger: &mut Abridger) -> Vec<u8> {
-        let (cover, batches) = match self {
+        let (front, batches) = match self {
             Self::Note(LadenNote { note, mark, batches }) => {
                 let mut note = note.clone();
                 rename(&mut note, batches, Batch::id, |_| CARRIED);
-                (Cover::Note(note, *mark), &batches[..])
+                (Front::Note(note, *mark), &batches[..])
             }
-            Self::Batch(batch, number) => (Cover::Batch(*number), std::slice::from_ref(batch)),
+            Self::Batch(batch, number) => (Front::Batch(*number), std::slice::from_ref(batch)),
         };
         let mut contents = Vec::new();
-        pack(&encode(&(cover, abridger.abridge(now, batches))), &mut contents)
+        pack(&encode(&(front, abridger.abridge(now, batches))), &mut contents)
             .expect("a vector takes any bytes");
         let batch_bytes: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
         contents.resize(contents.len().max(batch_bytes.div_ceil(EXPANSION_MAX)), 0);
         contents
     }
 
-    /// `frame` gives each piece's frame, if it has come. If those were checked, an error is the author's fault.
+    /// `frame` gives each piece's or cover's frame, if it has come. If those were checked, an error is the author's fault.
     /// There is no parcel if it needs a key that has not been told.
     pub fn rebuild<'a>(
         shape: Shape,
@@ -248,17 +337,21 @@ impl Parcel {
     ) -> io::Result<Option<Self>> {
         let data = |index: usize| frame(index).map(|its| &its[its.len() - shape.data_bytes..]);
         let contents = erasure::decode(shape, data).map_err(io::Error::other)?;
+        let cover = shape.covers().into_iter().flatten().find_map(&frame).and_then(PieceFrame::read);
+        if shape.has_covers() && cover.is_none_or(|cover| !covers::is_for(cover.data, &contents)) {
+            return Err(io::Error::other("its contents are not those that its covers name"));
+        }
         let mut unpacked = &unpack(&mut &contents[..], PARCEL_BYTES_MAX)?[..];
-        let cover = Cover::deserialize_reader(&mut io::Read::take(&mut unpacked, NOTE_BYTES_MAX as u64))?;
+        let front = Front::deserialize_reader(&mut io::Read::take(&mut unpacked, NOTE_BYTES_MAX as u64))?;
         let abridged: Abridged = borsh::from_slice(unpacked)?;
-        if abridged.batch_lengths.len() != cover.batches() {
+        if abridged.batch_lengths.len() != front.batches() {
             return Err(io::Error::other("its batches are not those that its proposal names"));
         }
         let batch_bytes: u64 = abridged.batch_lengths.iter().copied().map(u64::from).sum();
         if batch_bytes > shape.unpacked_bytes_max() as u64 {
             return Err(io::Error::other("it unpacks to too many bytes"));
         }
-        keys.restore(&abridged).map(|batches| cover.around(batches)).transpose()
+        keys.restore(&abridged).map(|batches| front.around(batches)).transpose()
     }
 
     /// The same, as its author would send it directly. The batches come first.

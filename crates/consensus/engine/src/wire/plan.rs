@@ -50,7 +50,7 @@ impl Circle {
         self.relays.len() >= DEALERS_MIN && circles <= self.relays.len() * CIRCLES_PER_DEALER_MAX
     }
 
-    /// Under wire version 8, who gets from the author the pieces of a parcel that the circle lacks.
+    /// Who is asked first for the pieces of a parcel. Under wire version 8, it shares what the author sends it.
     pub fn mender(&self, serial: u64) -> ValidatorId {
         self.vote_relay(Sequence(serial))
     }
@@ -111,6 +111,54 @@ impl Plan {
         let others = lists().map(|list| list.len() - usize::from(list.contains(&author))).sum::<usize>();
         let place = (turn * PRIMES[(offset >> 16) % PRIMES.len()] + offset) % others.max(1);
         lists().flatten().copied().filter(|&member| member != author).nth(place).unwrap_or(author)
+    }
+
+    /// The only two that give `asker` the pieces that it lacks of a parcel: a neighbour, and a dealer or a dealer's relay.
+    pub fn menders(&self, asker: ValidatorId, serial: u64) -> Option<[ValidatorId; 2]> {
+        let home = self.circle_of(asker)?;
+        let abroad = self.circles.get(usize::from(home == 0))?;
+        Some([self.circles[home].mender(serial), abroad.mender(serial.wrapping_add(asker.0.into()))])
+    }
+
+    /// Whom `member`, of this `circle`, gives the covers for the circles' tiers. A relay has them from its dealers, and
+    /// anybody else from three who pass it pieces.
+    pub fn cover_recipients(
+        &self,
+        (member, circle): (ValidatorId, usize),
+        label: &Label,
+        shape: &Shape,
+    ) -> ValidatorSet {
+        let mut recipients = ValidatorSet::default();
+        for index in (0..shape.first).filter(|&index| self.piece_relay(circle, label, index, shape) == member)
+        {
+            let is_bearer = [0, shape.first / 2, shape.first - 1].contains(&index);
+            let rest = self.circles[circle].rest.iter().copied().filter(|_| is_bearer);
+            let abroad = (1..self.circles.len())
+                .filter(|&its| circle == 0 && (is_bearer || self.circles[its].relays.len() > 1));
+            rest.chain(abroad.map(|its| self.piece_relay(its, label, index, shape)))
+                .for_each(|to| _ = recipients.insert(to));
+        }
+        recipients.remove(label.author);
+        recipients
+    }
+
+    /// What the author sends to deal the flat tier, or else the other two: to whom, and the index of a cover or a piece.
+    pub fn dealings(
+        &self,
+        label: Label,
+        shape: Shape,
+        is_flat: bool,
+    ) -> impl Iterator<Item = (ValidatorId, usize)> {
+        let (pieces, circles) =
+            if is_flat { (self.flat_pieces(&shape), usize::MAX) } else { (0..shape.circling, 1) };
+        let takers =
+            self.circles.iter().take(circles).flat_map(move |circle| {
+                circle.relays.iter().chain(circle.rest.iter().filter(move |_| is_flat))
+            });
+        let covers = takers
+            .filter(move |&&to| to != label.author)
+            .flat_map(move |&to| shape.covers()[usize::from(is_flat)].clone().map(move |index| (to, index)));
+        covers.chain(pieces.map(move |index| (self.piece_relay(0, &label, index, &shape), index)))
     }
 
     pub fn flat_pieces(&self, shape: &Shape) -> Range<usize> {

@@ -1,6 +1,7 @@
 //! How a parcel of some length is cut into pieces.
 //!
 //! The pieces come in three [tiers](Tier), of which any large enough set rebuilds the parcel. Wire version 8 has only the first.
+//! A large parcel with tiers also has a reserve, and its pieces are proved by [covers](super::covers).
 
 use std::ops::Range;
 
@@ -8,10 +9,13 @@ use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
 use switchyard_types::link::PIECE_FRAME_BYTES;
 
 use super::Node;
+use super::covers::TAGS_MAX;
 use super::packing::EXPANSION_MAX;
 
 /// A piece's frame, without its path and its data.
-const WRAPPING_BYTES: usize = 109;
+pub(super) const WRAPPING_BYTES: usize = 109;
+/// The same for a piece that a cover proves.
+const BARE_WRAPPING_BYTES: usize = 39;
 /// Holds the largest note of the largest network.
 pub(super) const NOTE_BYTES_MAX: usize = 224 << 10;
 /// Abridging adds seven bytes to a submission that it cannot shorten, and none has under 112.
@@ -27,12 +31,12 @@ const PARITY_MIN: usize = 2;
 const DATA_PER_PARITY: usize = 4;
 /// Beyond so many pieces it is half as dense. The load is then high, and every packet costs processor time.
 const DENSE_DATA_MAX: usize = 32;
-/// A smaller parcel has no reserve. That would save few packets, and each slow relay would cost it a wait.
-const UNRESERVED_DATA_MAX: usize = 32;
+/// A smaller parcel has no reserve and no covers. They would save few packets, and each slow relay would cost it a wait.
+const UNRESERVED_BYTES_MAX: usize = 32 << 10;
 /// With a reserve, the first tier's parity covers only lost packets.
-const DATA_PER_FIRST_PARITY: usize = 40;
-/// A reserve has so many hundredths of the pieces that are needed. That makes up for three of a circle's relays and dealers.
-const RESERVE_PERCENT: usize = 45;
+const DATA_PER_FIRST_PARITY: usize = 32;
+/// A reserve has so many hundredths of the pieces that are needed. That makes up for two of a circle's relays and dealers.
+const RESERVE_PERCENT: usize = 28;
 /// So many flat pieces are dealt beyond half as many again as are needed, for lost packets and bad luck.
 const FLAT_MARGIN: usize = 6;
 const DATA_PER_FLAT_MARGIN: usize = 32;
@@ -61,7 +65,12 @@ pub struct Shape {
     pub circling: usize,
     pub pieces: usize,
     pub data_bytes: usize,
+    /// Of the Merkle tree. With covers there is none.
     pub(super) depth: usize,
+}
+
+fn wrapping_bytes(depth: usize) -> usize {
+    if depth == 0 { BARE_WRAPPING_BYTES } else { WRAPPING_BYTES + depth * size_of::<Node>() }
 }
 
 fn flat_min(needed: usize) -> usize {
@@ -75,18 +84,21 @@ impl Shape {
     }
 
     pub fn new(parcel_bytes: usize, is_tiered: bool) -> Option<Self> {
+        let has_reserve = is_tiered && parcel_bytes > UNRESERVED_BYTES_MAX;
         let at_depth = |depth: usize| {
-            let room = (PIECE_FRAME_BYTES - WRAPPING_BYTES - depth * size_of::<Node>()) / 2 * 2;
-            let needed = parcel_bytes.div_ceil(room);
-            let [parity, reserve] = match is_tiered && needed > UNRESERVED_DATA_MAX {
-                true => [(needed / DATA_PER_FIRST_PARITY).max(2), (needed * RESERVE_PERCENT).div_ceil(100)],
-                false => [(needed + needed.min(DENSE_DATA_MAX)) / (2 * DATA_PER_PARITY), 0],
+            let needed = parcel_bytes.div_ceil((PIECE_FRAME_BYTES - wrapping_bytes(depth)) / 2 * 2);
+            let [parity, reserve] = match has_reserve {
+                true => [
+                    (1 + needed / DATA_PER_FIRST_PARITY).max(PARITY_MIN),
+                    (needed * RESERVE_PERCENT).div_ceil(100),
+                ],
+                false => [PARITY_MIN + (needed + needed.min(DENSE_DATA_MAX)) / (2 * DATA_PER_PARITY), 0],
             };
             let flat = if is_tiered { flat_min(needed) + (needed / 2).min(FLAT_ROUNDING_MAX) } else { 0 };
-            let first = needed + PARITY_MIN + parity;
+            let first = needed + parity;
             let (circling, pieces) = (first + reserve, first + reserve + flat);
             let data_bytes = parcel_bytes.div_ceil(needed).next_multiple_of(2);
-            (pieces <= 1 << depth).then_some(Self {
+            (has_reserve || pieces <= 1 << depth).then_some(Self {
                 parcel_bytes,
                 needed,
                 first,
@@ -96,7 +108,9 @@ impl Shape {
                 depth,
             })
         };
-        (1..=PARCEL_BYTES_MAX).contains(&parcel_bytes).then(|| (1..).find_map(at_depth))?
+        (1..=PARCEL_BYTES_MAX)
+            .contains(&parcel_bytes)
+            .then(|| (usize::from(!has_reserve)..).find_map(at_depth))?
     }
 
     /// The inverse of [`Self::size`].
@@ -115,6 +129,32 @@ impl Shape {
 
     pub fn has_reserve(&self) -> bool {
         self.circling > self.first
+    }
+
+    pub fn has_covers(&self) -> bool {
+        self.depth == 0
+    }
+
+    /// The indexes of its covers, which follow those of the pieces: first for the circles' tiers, and then for the flat one.
+    pub fn covers(&self) -> [Range<usize>; 2] {
+        let count = |pieces: usize| if self.has_covers() { pieces.div_ceil(TAGS_MAX) } else { 0 };
+        let between = self.pieces + count(self.circling);
+        [self.pieces..between, between..between + count(self.pieces - self.circling)]
+    }
+
+    /// The pieces that the cover at `index` proves. None if that is no cover's.
+    pub fn covered(&self, index: usize) -> Option<Range<usize>> {
+        let tiers = self.covers().into_iter().zip([0..self.circling, self.circling..self.pieces]);
+        let (covers, pieces) = tiers.into_iter().find(|(covers, _)| covers.contains(&index))?;
+        let start = pieces.start + (index - covers.start) * TAGS_MAX;
+        Some(start..pieces.end.min(start + TAGS_MAX))
+    }
+
+    /// The index of a piece's cover, and its place in that.
+    pub fn cover_of(&self, index: usize) -> (usize, usize) {
+        let is_flat = index >= self.circling;
+        let place = if is_flat { index - self.circling } else { index };
+        (self.covers()[usize::from(is_flat)].start + place / TAGS_MAX, place % TAGS_MAX)
     }
 
     pub fn tier_of(&self, index: usize) -> Tier {
@@ -142,7 +182,7 @@ impl Shape {
 
     /// All its pieces' frames have this length.
     pub fn frame_bytes(&self) -> usize {
-        WRAPPING_BYTES + self.depth * size_of::<Node>() + self.data_bytes
+        wrapping_bytes(self.depth) + self.data_bytes
     }
 
     pub(super) fn unpacked_bytes_max(&self) -> usize {

@@ -66,6 +66,7 @@ impl Lie for Beg {
 
     fn tick(&mut self, pen: &mut Pen) {
         if let Some(label) = self.0 {
+            pen.send(&pen.honest(), &Message::AskCovers(label));
             pen.send(&pen.honest(), &Message::Lacking { label, held: Vec::new() });
         }
     }
@@ -88,8 +89,9 @@ impl Flatten {
         self.data
             .retain(|&(author, serial), _| author != label.author || serial + PARCELS_KEPT > label.serial);
         let data = self.data.entry((label.author, label.serial)).or_default();
-        let is_new =
-            usize::from(piece.index) < shape.needed && data.insert(piece.index, piece.data.clone()).is_none();
+        let is_new = usize::from(piece.index) < shape.needed
+            && !piece.data.is_empty()
+            && data.insert(piece.index, piece.data.clone()).is_none();
         (is_new && data.len() == shape.needed).then_some(())?;
         let contents = data.values().flatten().copied().take(shape.parcel_bytes).collect();
         let frames = Piece::cut_to(&pen.network, &pen.key, label, shape, contents);
@@ -167,8 +169,10 @@ impl Lie for Misdeal {
         let mix = |pair: (&Bytes, Bytes)| pen.dice.pick(&[pair.0.clone(), pair.1]);
         let mut pieces: Vec<_> = deal.pieces.iter().zip(rivals).map(mix).collect();
         if pen.dice.percent(70) {
-            let mut data: Vec<_> =
-                pieces.iter().map(|frame| frame.slice(frame.len() - shape.data_bytes..)).collect();
+            let mut data: Vec<_> = pieces[..shape.pieces]
+                .iter()
+                .map(|frame| frame.slice(frame.len() - shape.data_bytes..))
+                .collect();
             if pen.dice.percent(30) {
                 data[pen.dice.below(shape.pieces)] = vec![pen.dice.number() as u8; shape.data_bytes].into();
             }
