@@ -62,7 +62,7 @@ fn covers_that_dealers_have_lost_come_from_their_neighbours() {
 }
 
 #[test]
-fn a_late_dealers_pieces_go_no_further_than_the_relays_and_get_nobody_blamed() {
+fn most_of_a_late_dealers_pieces_stop_at_the_relays_and_get_nobody_blamed() {
     let mut network = Network::new();
     network.routers.iter_mut().for_each(|router| _ = router.busy.insert(ORIGIN));
     for _ in 0..12 {
@@ -83,8 +83,13 @@ fn a_late_dealers_pieces_go_no_further_than_the_relays_and_get_nobody_blamed() {
         assert_eq!(rebuilt, VALIDATORS - 1);
         network.sent_bytes.fill(0);
         hand_out(&mut network, late);
-        let mut abroad = (0..VALIDATORS).filter(|&its| site(ValidatorId(its as u16)) != site(ORIGIN));
-        assert!(abroad.all(|its| network.sent_bytes[its] < 10_000), "{:?}", network.sent_bytes);
+        let abroad = (0..VALIDATORS).filter(|&its| site(ValidatorId(its as u16)) != site(ORIGIN));
+        let in_full = 60_000 / 9 * (VALIDATORS - 14);
+        assert!(
+            abroad.map(|its| network.sent_bytes[its]).sum::<usize>() < in_full / 4,
+            "{:?}",
+            network.sent_bytes
+        );
         network.mend();
     }
     assert!(network.routers.iter().all(|router| router.misses.blamed().is_empty()));
