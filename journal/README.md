@@ -52,6 +52,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Changes without a restart](decisions/changes-without-a-restart.md)
 - [Claiming a name before paying under it](decisions/claiming-a-name.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [Clients' connections inside the buffer cap](decisions/client-memory.md)
+- [Covers and menders](decisions/covers-and-menders.md)
 - [Credit, and a window that stays](decisions/credit-and-a-window-that-stays.md)
 - [Crossing a change of members](decisions/crossing-a-change-of-members.md)
 - [CUBIC on clean links, BBR on lossy ones](decisions/congestion-control.md)
