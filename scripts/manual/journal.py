@@ -3,6 +3,7 @@
 
 import re
 import sys
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -14,6 +15,23 @@ FOLDERS = {
     "measurements": "Runs and their figures, with the worse ones too",
     "checks": "Reviews, trials as a user, and checks of the promises, with their results as they came",
 }
+# An entry belongs to the component whose words it uses most. These are the words' beginnings.
+COMPONENTS = {
+    "Protocols, leaders and switches": "pbft hotstuff raft panel leader view backstop switch pilot heir",
+    "Admission and flow control": "door window overload mempool pool lease pace flood backlog arrears",
+    "Relays and links": "relay piece parcel datagram parity packet tcp udp uplink circle transport",
+    "The ledger and its execution": "ledger execut deal currenc issuer signatures merkle cell deadline",
+    "Storage, restarts and catching up": "snapshot disk replay laggard catch segment mend delta restart",
+    "Recoveries and checkpoints": "recover loss decision checkpoint undone thie generation backup era",
+    "Members, keys and access": "retire newcomer motion roster tls founding overseer institution device",
+    "Clients and reads": "client python witness freshness feed stand-in grpc statement",
+    "Names and payment files": "name job csv retry payer",
+    "The adapter and ISO 20022": "adapter iso pacs camt bic standby uetr",
+    "Observers and the archive": "observer archive prun audit",
+    "Releases and upgrades": "upgrad release activat format",
+    "Tests, benchmarks and the manual": "simulat drill checker planted bench manual readme timing night",
+}
+TITLE_WEIGHT = 30
 OPENING = """<!-- Generated from the entries by scripts/manual/journal.py. Do not edit. -->
 
 # The journal
@@ -22,7 +40,10 @@ Each entry describes the code of its own day, and [the manual](../docs/README.md
 The entries, their reviews and their trials are all the work of language models.
 
 Where a mechanism has been removed or rebuilt, the line under the entry's title begins with
-`> Superseded` and links to its successor. This index repeats those lines."""
+`> Superseded` and links to its successor. This index repeats those lines.
+
+Entries are grouped by component, as their words suggest.
+The decisions that still hold come first in each group."""
 
 
 def item(entry: Path) -> str:
@@ -37,13 +58,37 @@ def item(entry: Path) -> str:
     return line + re.sub(r"\]\((.+?)\)", rebased, f". *{found[2]}*") if found[2] else line
 
 
+def component_of(entry: Path) -> str:
+    text = entry.read_text().lower()
+    weighted = (text.partition("\n")[0] + " ") * TITLE_WEIGHT + text
+    words = re.findall(r"[\w-]+", weighted)
+
+    def uses(component: str) -> int:
+        beginnings = tuple(COMPONENTS[component].split())
+        return sum(word.startswith(beginnings) for word in words)
+
+    return max(COMPONENTS, key=uses)
+
+
+def kind_of(entry: Path) -> str:
+    is_superseded = entry.parent.name == "decisions" and "\n> Superseded" in entry.read_text()
+    return "superseded decisions" if is_superseded else entry.parent.name
+
+
 def index() -> Iterator[str]:
     yield OPENING
-    rows = (f"| [{name.title()}](#{name}) | {contents} |" for name, contents in FOLDERS.items())
+    rows = (f"| `{name}` | {contents} |" for name, contents in FOLDERS.items())
     yield "\n".join(["| Folder | What an entry holds |", "|---|---|", *rows])
-    for name in FOLDERS:
-        yield f"## {name.title()}"
-        yield "\n".join(sorted(map(item, JOURNAL.glob(f"{name}/*.md")), key=str.lower))
+    yield "\n".join(f"- [{name}](#{name.lower().replace(',', '').replace(' ', '-')})" for name in COMPONENTS)
+    groups = defaultdict(list)
+    for entry in JOURNAL.glob("*/*.md"):
+        groups[component_of(entry), kind_of(entry)].append(item(entry))
+    for name in COMPONENTS:
+        yield f"## {name}"
+        for kind in [*FOLDERS, "superseded decisions"]:
+            if items := groups[name, kind]:
+                yield f"**{kind.capitalize()}**"
+                yield "\n".join(sorted(items, key=str.lower))
 
 
 def main() -> None:
