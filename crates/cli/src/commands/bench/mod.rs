@@ -26,8 +26,8 @@ use crate::user::destination::check_replaceable;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A run that measures for longer keeps nothing that grows with its length, unless it is asked to.
 const SHORT_RUN_MAX: Duration = Duration::from_secs(120);
-/// What one thread sends and checks while staying prompt. A submission costs as much as 4 of its transfers.
-const SUBMISSIONS_PER_THREAD: f64 = 60_000.0;
+/// What one thread sends and checks with over half of its core to spare. A submission costs as much as 4 of its transfers.
+const SUBMISSIONS_PER_THREAD: f64 = 30_000.0;
 const TRANSFERS_PER_THREAD: f64 = 4.0 * SUBMISSIONS_PER_THREAD;
 const READS_PER_THREAD: f64 = 100_000.0;
 
