@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use switchyard_types::ValidatorId;
 
+use super::attempt::Attempt;
 use super::{Kind, Plan, Race, Verdict};
 use crate::link::Link;
 use crate::setback::Setback;
@@ -40,6 +41,11 @@ impl Client {
 impl<T, A> Race<'_, T, A> {
     pub(super) fn hedge_weight(&self) -> f64 {
         self.load.map_or(1, |load| load.items.div_ceil(ITEMS_PER_HEDGE)) as f64
+    }
+
+    /// Rule 9.
+    pub(super) fn is_left_behind(&self, attempt: &Attempt) -> bool {
+        self.load.is_some() && !attempt.at_suspect && self.health.is_suspected(attempt.validator)
     }
 
     /// Whether many calls share this read, which shows that the client is busy.

@@ -16,7 +16,8 @@
 //!    timeout unless it is a single payment, or [no quorum is live](crate::overtime). A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
 //! 9. If reads of balances and statuses are [heavy](many), a validator that has been overdue must now and then race another from
-//!    the start, so one that lags is left by rule 5. They return as soon as it is well.
+//!    the start, so one that lags is left by rule 5. They return as soon as it is well. Those that it
+//!    holds when it becomes a suspect are overdue even while its bytes trickle in.
 
 mod attempt;
 mod last_call;
@@ -489,7 +490,9 @@ where
         }
         // A liar must leave the next validator time to answer.
         let longest = TRICKLE_MAX.min(self.client.timeout / 2);
-        let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, longest) > now;
+        let is_arriving = |attempt: &Attempt| {
+            self.client.is_bulk && !self.is_left_behind(attempt) && self.excuse(*attempt, longest) > now
+        };
         let (running, arriving) = (self.running.len(), self.running.iter().filter(is_arriving).count());
         let overdue = if arriving >= self.needed { 0 } else { running - arriving };
         for _ in 0..overdue {

@@ -49,7 +49,14 @@ pub fn check<'a>(
             let submission = Submission::read(&mut &bytes[..]).map_err(Setback::lie)?;
             let lines = submission.content.weight();
             let outcomes = (0..lines).map(|_| Outcome::deserialize(&mut outcomes));
-            let outcomes = outcomes.collect::<Result<_, _>>().map_err(undecodable)?;
+            let outcomes = match outcomes.collect::<Result<_, _>>().map_err(undecodable) {
+                // Each is then asked for in a call of its own, so only the one with that outcome fails.
+                Err(Setback::Newer) => {
+                    let refusal = "that one of several outcomes is in a newer format".into();
+                    return Ok(vec![Err(Setback::Hearsay { refusal }); count(answer) as usize]);
+                }
+                outcomes => outcomes?,
+            };
             joint.push(run.position.saturating_add(offset), Entry { submission, index, outcomes }, &bytes);
             index = index.saturating_add(lines as u32);
         }

@@ -31,6 +31,8 @@ pub enum Conduct {
     CallsItselfSlow,
     /// Is always a hundred blocks behind.
     Trails,
+    /// Answers the first submission of a stream only together with the second.
+    JoinsLate,
     /// Claims a height that no block has.
     Boasts,
     /// Says that it is about to stop.
@@ -286,6 +288,7 @@ impl Fake {
             | Conduct::Murmurs
             | Conduct::Babbles => return None,
             Conduct::AnswersOnce if number > 0 => return None,
+            Conduct::JoinsLate if number == 0 => return None,
             Conduct::Down | Conduct::Distant => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
             Conduct::AwaitsClocks if submission.content.lines().all(|line| line.transfer.amount == 0) => {
@@ -318,6 +321,12 @@ impl Fake {
                 (Vec::new(), answer::Result::Refusal(Refusal::new(cause, 0, detail)))
             }
         };
+        if conduct == Conduct::JoinsLate {
+            let runs = vec![Neighbours { count: 2, ..Neighbours::default() }];
+            let joint_answers =
+                vec![JointAnswer { height: chain.blocks.len() as u64, runs, ..Default::default() }];
+            return Some(Ok(Answers { finalities, joint_answers, ..Answers::default() }));
+        }
         let copies = if conduct == Conduct::Floods { 1000 } else { 1 };
         let answers = vec![Answer { number, result: Some(result) }; copies];
         Some(Ok(Answers {
@@ -432,7 +441,17 @@ fn joint(mut message: Answers) -> Answers {
             message.answers.push(Answer { number, result });
             continue;
         };
-        let Inclusion { height, position, entry, path } = borsh::from_slice(inclusion).unwrap();
+        let Ok(Inclusion { height, position, entry, path }) = borsh::from_slice(inclusion) else {
+            let height = u64::from_le_bytes(*inclusion.first_chunk().unwrap());
+            let runs = vec![Neighbours { count: 1, number, ..Neighbours::default() }];
+            message.joint_answers.push(JointAnswer {
+                height,
+                runs,
+                outcomes: vec![u8::MAX].into(),
+                ..Default::default()
+            });
+            continue;
+        };
         message.joint_answers.push(JointAnswer {
             height: height.0,
             runs: vec![Neighbours { count: 1, number, position, index: entry.index }],

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_client::{Cause, Confirmation, Error, Finished, PaymentStatus, Proofs, now};
+use switchyard_client::{Cause, Confirmation, Error, Finished, PaymentStatus, Proofs, Sent, now};
 use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
@@ -63,6 +63,17 @@ async fn a_pipeline_ends_long_bad_and_repeated_submissions_as_single_calls_do() 
         empty.unwrap_err().to_string(),
         net.client.submit(&submissions[3], None).await.unwrap_err().to_string()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_whose_proof_covers_a_forgotten_one_is_sent_again() {
+    tick_while_idle();
+    let net = Fakes::start(&[JoinsLate]);
+    net.move_away(0, Duration::from_millis(50));
+    net.hasty().only(ValidatorId(0)).submit(&net.payment(1, None), None).await.unwrap_err();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    net.client.submit(&net.payment(2, None), None).await.unwrap();
+    assert_eq!(net.client.sent(), Sent { first: 2, refused: 1, ..Sent::default() });
 }
 
 /// Account 0 has paid 1 to account 1 in each of [`COUNT`] blocks, and the client knows how far each validator is.

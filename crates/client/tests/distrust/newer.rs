@@ -33,3 +33,12 @@ async fn a_submission_finds_a_validator_whose_release_reads_it() {
     assert!(matches!(error, Error::Unknown { last: Some(Cause::NewerFormat), .. }), "{error}");
     assert!(error.to_string().ends_with("cannot read this submission"));
 }
+
+#[tokio::test]
+async fn an_outcome_in_a_newer_format_ends_no_stream_of_joint_answers() {
+    let net = three_blocks(&[Innovates; VALIDATORS]);
+    net.let_be_terse(0..VALIDATORS);
+    let error = net.client.submit(&net.payment(1, None), None).await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { last: Some(Cause::NewerFormat), .. }), "{error}");
+    assert_eq!(net.client.sent().closed, 0);
+}

@@ -94,3 +94,22 @@ impl Joiner {
         std::mem::take(&mut self.blocks).into_iter().map(answer).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_submission_that_its_client_may_have_forgotten_is_not_joined() {
+        let (mut joiner, began) = (Joiner::default(), Instant::now());
+        let inclusion = switchyard_types::encode(&(Height(1), 0_u32, 0_u32, vec![Outcome::Settled], 0_u32));
+        joiner.note_arrivals(began, 2);
+        joiner.note_arrivals(began + AGE_MAX, 1);
+        let mut joins = |number, now| {
+            joiner.forget_old(now);
+            joiner.push(number, &inclusion, 0).is_some()
+        };
+        let later = began + AGE_MAX + AGE_STEP;
+        assert_eq!([joins(0, began + AGE_MAX), joins(1, later), joins(2, later)], [true, false, true]);
+    }
+}
