@@ -75,6 +75,9 @@ impl ViewChange {
 
 impl Replica {
     pub fn complain(&mut self, now: Time, reason: Reason, host: &mut dyn Host) {
+        if matches!(reason, Reason::Stalled | Reason::PanelStalled) && self.tip.is_some() && host.trails() {
+            return;
+        }
         let blames_panel = reason == Reason::Late && self.is_late_by_panel(now, host);
         let reason = if blames_panel { Reason::PanelStalled } else { reason };
         let grievance = Grievance::of(reason);

@@ -299,6 +299,17 @@ pub trait Host {
     fn is_congested(&self) -> bool {
         false
     }
+
+    /// Whether the load is so heavy that a change of view would leave a backlog.
+    fn is_loaded(&self) -> bool {
+        false
+    }
+
+    /// Whether an honest validator has committed more than this one, or this one hears no quorum. What looks like a stall may
+    /// then be this one's own.
+    fn trails(&self) -> bool {
+        false
+    }
 }
 
 /// A round trip between two validators.

@@ -30,6 +30,9 @@ struct Args {
     /// Narrows the lines and robs the machines, as real hosts do. Judge any change on several seeds of this.
     #[arg(long)]
     rough: bool,
+    /// Widens every line by this factor.
+    #[arg(long, default_value_t = 1.0)]
+    wider: f64,
     /// Makes the leader one of the liars.
     #[arg(long)]
     leader: bool,
@@ -100,6 +103,10 @@ fn run(args: &Args, trouble: &str, seed: u64) {
     if args.rough {
         println!("seed {seed} robs {:?} the most, and {:?} are busy", night.robbed, night.homes);
     }
+    let mut hardware = night.cluster.setup.hardware.expect("a night has hardware");
+    hardware.uplink_mbit *= args.wider;
+    hardware.downlink_mbit *= args.wider;
+    night.cluster.everyone().into_iter().for_each(|machine| night.cluster.set_hardware(machine, hardware));
     strike(args, &mut night, trouble, regions);
     for &seconds in &args.rows {
         until += seconds;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_protocol::{PIPELINE_DEPTH_MAX, Reason, Status};
+use switchyard_protocol::{Host, PIPELINE_DEPTH_MAX, Reason, Status};
 
 use super::*;
 use crate::chain::tree::Node;
@@ -83,7 +83,8 @@ impl Core {
             ready_bytes: tree.ready().map(|node| node.proposal.batch_bytes()).sum(),
             is_held_up: is_ending
                 || chain.len() >= depth_max
-                || self.outbox.disk_wait(self.now) > BUSY_DISK_WAIT,
+                || self.outbox.disk_wait(self.now) > BUSY_DISK_WAIT
+                || self.is_poor_judge(),
             is_strained: self.peers.usual_strain(self.now) > STRAIN_IGNORED,
             lacks_pieces: self.router.last_missed.is_some_and(|at| self.now - at < PIECES_FIRST),
             is_steady: self.has_steady_leader(),
@@ -92,8 +93,19 @@ impl Core {
         }
     }
 
+    /// Whether the delays that this validator sees may well be its own. Liars need only nine of 33 honest complaints to depose a leader.
+    fn is_poor_judge(&self) -> bool {
+        self.trails() || self.peers[self.me()].slow
+    }
+
+    /// Whether it hears too few for a quorum. Either its own line has stopped, or no leader could do anything.
+    pub(super) fn is_deaf(&self) -> bool {
+        let heard = self.peers.others().filter(|&peer| !self.is_silent(peer));
+        heard.count() + 1 < self.chain.epochs.current().quorum()
+    }
+
     fn review_mempool(&mut self) {
-        let is_away = |origin| self.peers[origin].slow || switchyard_protocol::Host::is_silent(self, origin);
+        let is_away = |origin| self.peers[origin].slow || self.is_silent(origin);
         self.mempool.vacated_share = self.mempool.pool.credit.vacated_share(self.me(), is_away);
         let live = self.peers.committee().validators().filter(|&v| self.peers.is_live(self.now, v)).collect();
         self.work_stirred |= self.mempool.review(&self.outlook(), live);
@@ -112,6 +124,9 @@ impl Core {
         if let Some((round, reason)) = status.change.filter(|_| status.change != last_change) {
             let [from, to] = [self.leader, status.leader].map(|leader| leader.map(|leader| leader.0));
             tracing::info!(%round, old_leader = from, new_leader = to, "the view has changed, because {reason}");
+            if self.is_loaded() && self.has_steady_leader() {
+                self.mempool.deadline.note_change_under_load(self.now);
+            }
             self.counters.view_changes += 1;
             self.counters.view_change_reasons.add(reason.name(), 1);
             self.counters.backstop_turns += u64::from(reason == Reason::Overdue);
@@ -144,8 +159,10 @@ impl Core {
         let crowd = if is_lost { 0 } else { peers::crowd(self.peers.committee()) };
         let grace = START_GRACE + START_GRACE_PER_VALIDATOR * crowd;
         let settled = self.recovery.voting_since().is_some_and(|since| self.now - since > grace);
-        let is_frozen = self.frozen_from(leader).is_some_and(|from| self.now >= from);
-        settled && leader != self.me() && (is_frozen || !self.peers.is_voter(self.now, leader))
+        let is_frozen = self.frozen_from(leader).is_some_and(|from| self.now >= from) && !self.trails();
+        let is_unheard =
+            !self.peers.is_voter(self.now, leader) && (self.is_leaving(leader) || !self.is_deaf());
+        settled && leader != self.me() && (is_frozen || is_unheard)
     }
 
     /// When the leader's silence shows that it has stopped, if a batch of this validator's is waiting. A working
@@ -155,7 +172,7 @@ impl Core {
             self.mempool.pool.queue(self.me()).find(|its| !self.mempool.pool.is_pinned(its.id))?;
         // A crowd's new leader is busy with everybody's claims and backlogs, and its heartbeats are rare.
         let seated = self.mempool.deadline.began + self.crowd_patience();
-        let silent = self.peers[leader].heard? + self.silence_max();
+        let silent = self.peers[leader].heard? + self.silence_max() * self.mempool.deadline.backoff(self.now);
         Some(silent.max(unproposed.since + self.outlook().trip).max(seated))
     }
 

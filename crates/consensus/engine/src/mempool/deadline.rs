@@ -33,6 +33,9 @@ const THREAD_HOPS: u32 = 6;
 /// too, so all leaders together have this excuse for so long, and for one part in so many of all time.
 const DETOUR_MAX: Duration = ms(3000);
 const DETOUR_RARITY: u32 = 10;
+/// For so long after a change of view under load, any leader would still be working off the backlog.
+const AFTERMATH: Duration = ms(10_000);
+const DOUBLINGS_MAX: u32 = 3;
 const TAKEOVERS_COUNTED_MAX: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -100,6 +103,8 @@ pub struct Deadline {
     pub surety: Surety,
     /// The leader answers for no time before this.
     pub began: Time,
+    /// How often the view has changed under a load, each time in the aftermath of the last, and when it last did.
+    changes: (u32, Time),
     /// How many leaders have taken over since the last commit, the one that made it included.
     takeovers: u32,
     waits: Map<Work, Wait>,
@@ -127,6 +132,7 @@ impl Deadline {
             round: Round(0),
             surety: Surety::default(),
             began: Time(0),
+            changes: (0, Time(0)),
             takeovers: 0,
             waits: Map::default(),
             mean_lateness: Duration::ZERO,
@@ -173,6 +179,19 @@ impl Deadline {
         self.waits.clear();
     }
 
+    pub fn note_change_under_load(&mut self, now: Time) {
+        self.changes = (self.recent_changes(now) + 1, now);
+    }
+
+    fn recent_changes(&self, now: Time) -> u32 {
+        if now - self.changes.1 < AFTERMATH { self.changes.0 } else { 0 }
+    }
+
+    /// The factor on a leader's time. Each change of view under a load leaves the next leader a larger backlog.
+    pub fn backoff(&self, now: Time) -> u32 {
+        1 << self.recent_changes(now).min(DOUBLINGS_MAX)
+    }
+
     pub fn note_commit(&mut self) {
         self.takeovers = self.takeovers.min(1);
     }
@@ -214,7 +233,8 @@ impl Deadline {
             Excuse::Overload => OVERLOAD_SLOWDOWN,
             Excuse::Detour if self.is_late && self.affords_detour(now, elapsed) => BUSY_SLOWDOWN,
             _ if excuse == Excuse::Busy || now < self.receiving_until => BUSY_SLOWDOWN,
-            _ => 1,
+            _ if self.recent_changes(now) > 0 && self.takeovers <= 1 => BUSY_SLOWDOWN,
+            _ => self.backoff(now),
         };
         let (mut own, mut shown, mut before) =
             (Duration::ZERO, Duration::ZERO, std::mem::take(&mut self.waits));

@@ -13,6 +13,8 @@ const CHANCE_BYTES: f64 = 1500.0;
 const NEAR_PEAK: f64 = 0.6;
 /// About 2,000 transfers a second.
 const CAPACITY_BYTES_PER_SECOND_MIN: f64 = 300e3;
+/// About 7,000 transfers a second.
+const CONSIDERABLE_BYTES_PER_SECOND: f64 = 1e6;
 /// About 45,000 transfers a second.
 const HEAVY_BYTES_PER_SECOND: f64 = 6.5e6;
 
@@ -76,6 +78,11 @@ impl Load {
     /// Whether a change of leader would cost little, as there is little to send again, and to few.
     pub fn is_slight(&self, now: Time, committee: Committee) -> bool {
         crowd(committee) == 0 && self.weight(now) * (committee.size() as f64) < 1.0
+    }
+
+    /// It goes by the peak, since a collapse commits little.
+    pub fn is_considerable(&self) -> bool {
+        self.peak > CONSIDERABLE_BYTES_PER_SECOND
     }
 
     pub fn bytes_per_own_byte(&self) -> usize {

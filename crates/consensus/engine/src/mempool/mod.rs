@@ -77,7 +77,7 @@ pub struct Progress {
     pub proposed: Set<BatchId>,
     /// The bytes of all ready proposals.
     pub ready_bytes: usize,
-    /// The leader must wait for a certificate before it proposes again, or this machine's disk is slow.
+    /// The leader must wait for a certificate before it proposes again, or this validator is slow or behind.
     pub is_held_up: bool,
     /// Most validators are short of processor time.
     pub is_strained: bool,

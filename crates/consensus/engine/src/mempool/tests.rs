@@ -493,3 +493,21 @@ fn a_heavy_load_excuses_a_leader_for_late_batches_only_towards_origins_that_send
     };
     assert_eq!([2_000, 100_000].map(neglected_after), [Some(ms(1450)), None]);
 }
+
+#[test]
+fn each_change_of_view_under_load_doubles_the_next_leaders_time_until_they_have_stopped() {
+    let missed_after = |changes: u16, quiet: Duration| {
+        let mut deadline = Deadline::new(committee());
+        deadline.observe_leader(Time(0), LIAR, Round(0));
+        deadline.observe_leader(Time(0), OTHER, Round(1));
+        (0..changes).for_each(|_| deadline.note_change_under_load(Time(0)));
+        deadline.excuse(Time(0) + quiet);
+        time_until(|now| deadline.check(now + quiet, TRIP, Excuse::Pause, own_since(Time(0))).own).unwrap()
+    };
+    let usual = missed_after(0, ms(0));
+    for (changes, factor) in [(1, 2), (2, 4), (3, 8), (9, 8)] {
+        let patience = missed_after(changes, ms(0));
+        assert!(patience > (usual - 2 * TICK) * factor && patience <= usual * factor, "{patience:?}");
+    }
+    assert_eq!(missed_after(3, ms(10_000)), usual);
+}

@@ -75,7 +75,8 @@ impl Replica {
             self.chair.wanted = seated.filter(|_| is_whole);
             return;
         };
-        if is_whole && now < self.chair.next_plan {
+        // A handover is a pause, which must not come on top of a backlog.
+        if is_whole && (now < self.chair.next_plan || host.is_loaded() && host.is_congested()) {
             return;
         }
         self.chair.next_plan = now + PLAN_INTERVAL;

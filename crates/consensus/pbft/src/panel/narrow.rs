@@ -10,6 +10,8 @@ use crate::replica::Replica;
 
 /// How long a narrow quorum may take beside a round trip. It outlasts a disk's usual stall.
 const QUORUM_SLACK: Duration = Duration::from_millis(110);
+/// The same under a load, when a change of view costs about as much. It outlasts the repair of a batch that some members lack.
+const QUORUM_SLACK_UNDER_LOAD: Duration = Duration::from_millis(350);
 /// While quorums keep coming, a proposal may wait so many times as long for its own.
 const BACKLOG_STALLS: u32 = 2;
 /// What the leader proposes behind a late quorum. It is a fifth of its widest window.
@@ -153,7 +155,8 @@ impl Replica {
         if waiting.is_some() && seating.handover.is_some() {
             self.narrow.handed_over = Some(now);
         }
-        let patience = QUORUM_SLACK + host.round_trip();
+        let patience =
+            if host.is_loaded() { QUORUM_SLACK_UNDER_LOAD } else { QUORUM_SLACK } + host.round_trip();
         let is_dripping = self.backlog.age_beyond(now, prepared) > patience * BACKLOG_STALLS;
         let is_late =
             self.narrow.awaited.is_some_and(|(known, due)| is_dripping || known == prepared && now >= due);

@@ -26,6 +26,8 @@ const STEP_EFFORT: usize = 500;
 const PATIENCE: Duration = Duration::from_millis(700);
 /// How long a leader has to make way by itself, which costs less than to depose it.
 const NOTICE: Duration = Duration::from_millis(800);
+/// What it has on top under a load. A change of view then leaves a backlog, which costs more than any place gains in that time.
+const NOTICE_UNDER_LOAD: Duration = Duration::from_secs(30);
 /// A leader that was well placed gets half that time on top, up to this. Machines are often slow for a moment.
 const PATIENCE_EARNED_MAX: Duration = Duration::from_secs(5);
 /// A large network's leader is so busy that it looks further away than its neighbours, as any successor would. So for
@@ -296,8 +298,10 @@ impl Schedule {
                 waits.map(|waits| (from, from + self.patience(now, from - tenure.since, waits, host)));
         }
         tenure.slow_since = self.is_too_slow(now, leader, host).then(|| tenure.slow_since.unwrap_or(now));
-        let is_over = tenure.misplaced.is_some_and(|(_, end)| now >= end) && !self.is_restless(now)
-            || tenure.slow_since.is_some_and(|since| now - since >= NOTICE);
+        let has_heirs = self.model == FaultModel::Byzantine;
+        let grace = if has_heirs && host.is_loaded() { NOTICE_UNDER_LOAD } else { Duration::ZERO };
+        let is_over = tenure.misplaced.is_some_and(|(_, end)| now >= end + grace) && !self.is_restless(now)
+            || tenure.slow_since.is_some_and(|since| now - since >= NOTICE + grace);
         let is_spared = tenure.spared_until.is_some_and(|end| now < end);
         tenure
             .spared_until

@@ -114,3 +114,52 @@ fn liars_that_keep_changing_the_map_do_not_keep_changing_the_view() {
 fn sixteen_schemers_start_no_storm_of_view_changes() {
     expect_few_view_changes(49, Kind::Scheme, 20, 1);
 }
+
+/// A load under which a change of view leaves a backlog.
+fn loaded_night() -> Night {
+    let setup = Setup { seed: seed(), map: Some(Map::new(wan5())), ..Setup::new("panel", 19) };
+    Night::begin(setup, 20_000)
+}
+
+/// Stops all that these machines receive for the `pause`.
+fn hold_up(cluster: &mut Cluster, machines: &[MachineId], pause: std::time::Duration) {
+    let rule = cluster.impose(Rule::one_way(&cluster.everyone(), machines, Effect::Delay(pause)));
+    cluster.run_for(pause);
+    cluster.lift(rule);
+}
+
+fn view_changes(cluster: &Cluster, machine: MachineId) -> u64 {
+    cluster.status(machine).unwrap().counters.view_changes
+}
+
+/// Six liars and four others are a majority.
+#[test]
+fn validators_whose_own_lines_pause_do_not_help_liars_to_depose_the_leader() {
+    let Night { mut cluster, victims, .. } = loaded_night();
+    let leader = cluster.leader().unwrap();
+    let liars = Vec::from_iter(victims.into_iter().filter(|&its| its != leader));
+    let panel = cluster.status(leader).unwrap().panel.unwrap();
+    let honest = cluster.others(&[&liars[..], &[leader]].concat()).into_iter();
+    let unlucky = Vec::from_iter(honest.filter(|&its| !panel.contains(&id(its))));
+    assert!(liars.len() + unlucky.len() >= 10);
+    cluster.conspire(&liars, &[Kind::Usurp]);
+    cluster.run_for(millis(500));
+    let before = view_changes(&cluster, leader);
+    for &machine in &unlucky {
+        hold_up(&mut cluster, &[machine], millis(300));
+    }
+    cluster.run_for(millis(500));
+    assert_eq!(view_changes(&cluster, leader), before);
+}
+
+#[test]
+fn a_panel_that_pauses_under_load_for_less_than_a_change_of_view_takes_is_waited_for() {
+    let Night { mut cluster, .. } = loaded_night();
+    let leader = cluster.leader().unwrap();
+    let panel = cluster.status(leader).unwrap().panel.unwrap().into_iter().map(ValidatorId::index);
+    let members = Vec::from_iter(panel.filter(|&its| its != leader).take(4));
+    let before = view_changes(&cluster, leader);
+    hold_up(&mut cluster, &members, millis(300));
+    cluster.run_for(seconds(1));
+    assert_eq!(view_changes(&cluster, leader), before);
+}
