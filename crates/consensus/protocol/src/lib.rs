@@ -305,7 +305,7 @@ pub trait Host {
         false
     }
 
-    /// Whether an honest validator has committed more than this one, or this one hears no quorum. What looks like a stall may
+    /// Whether an honest validator has committed more than this one, or this one hears no majority. What looks like a stall may
     /// then be this one's own.
     fn trails(&self) -> bool {
         false

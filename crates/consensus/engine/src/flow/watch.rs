@@ -98,10 +98,10 @@ impl Core {
         self.trails() || self.peers[self.me()].slow
     }
 
-    /// Whether it hears too few for a quorum. Either its own line has stopped, or no leader could do anything.
+    /// Whether it hears no majority. Either its own line has stopped, or too few are left to change the leader.
     pub(super) fn is_deaf(&self) -> bool {
         let heard = self.peers.others().filter(|&peer| !self.is_silent(peer));
-        heard.count() + 1 < self.chain.epochs.current().quorum()
+        heard.count() + 1 < self.peers.committee().quorum(FaultModel::Crash)
     }
 
     fn review_mempool(&mut self) {
