@@ -174,6 +174,21 @@ fn what_has_never_left_ends_as_unsent_while_there_is_still_time_for_an_answer() 
 }
 
 #[test]
+fn a_submission_whose_turn_comes_too_late_for_an_answer_is_not_sent() {
+    for binding in [Binding::Free, Binding::Only] {
+        let mut model = Model::new(1, 1);
+        model.is_stalled = true;
+        (0..RATE).for_each(|_| model.pay(0, binding));
+        model.run(model.timeout.as_millis() as u64 - 10, &[]);
+        let sent = model.received[0];
+        model.is_stalled = false;
+        model.run(1_000, &[]);
+        assert!(sent < RATE && model.received[0] == sent, "{} of {sent} went late", model.received[0] - sent);
+        assert_eq!(model.failures, vec![false; (RATE - sent) as usize]);
+    }
+}
+
+#[test]
 fn a_network_that_refuses_everything_gets_few_attempts() {
     for conduct in [Says(Verdict::Busy), Says(Verdict::Behind)] {
         let mut model = calm();
