@@ -184,6 +184,13 @@ impl<T, A> Dispatcher<T, A> {
         }
     }
 
+    /// Whether it is a stand-in that has begun to serve, and whose [term](crate::term) holds.
+    pub(crate) fn is_in_term(&self, now: Duration, validator: ValidatorId) -> bool {
+        let has_served = |since| self.peers.get(&validator).is_some_and(|its| its.has_receipt_since(since));
+        let mut routes = self.routes.values().filter(|route| route.target == validator && route.stand_ins > 0);
+        routes.any(|route| has_served(route.since) && route.term.holds(now))
+    }
+
     /// Replaces the stand-in for `home` if rivals keep taking clearly less time. Otherwise a liar could keep the office by
     /// answering everything just in time. One with a backlog is left to the [tests](crate::inquiry).
     pub(crate) fn review_stand_in(
@@ -193,7 +200,7 @@ impl<T, A> Dispatcher<T, A> {
         rival: ValidatorId,
         wait: Duration,
     ) {
-        let is_fit = self.is_sound(rival);
+        let is_fit = self.is_sound(rival) && !self.is_in_term(now, self.target_for(home));
         let Some(route) = self.routes.get_mut(&RouteKey { home, is_bound: false }) else { return };
         let Some(stand_in) = self.peers.get(&route.target).filter(|_| route.target != home) else { return };
         let has_lost = stand_in.has_room(now) && stand_in.wait > Some(wait + OVERTAKING_MARGIN);

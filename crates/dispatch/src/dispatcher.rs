@@ -166,7 +166,10 @@ impl<T, A> Dispatcher<T, A> {
             self.pausing.pop_first();
             self.requeue(now, id, Cause::Refused, true);
         }
-        self.routes.values_mut().for_each(|route| route.sweep(|id| self.open.contains_key(&id)));
+        for route in self.routes.values_mut() {
+            route.sweep(|id| self.open.contains_key(&id));
+            route.term.count(now, route.ended);
+        }
         let in_use = self.peers.iter().filter(|(_, peer)| peer.is_in_use()).map(|(validator, _)| *validator);
         let awaited = self.routes.values().filter(|route| route.oldest().is_some()).map(|route| route.target);
         for validator in BTreeSet::from_iter(in_use.chain(awaited)) {

@@ -7,8 +7,10 @@
 //!    passed over, or lies. All its submissions move to the rival.
 //! 2. If its backlog has not got younger for a while, although others commit, it is relieved of what it has yet to be sent.
 //! 3. A validator that is rid of new submissions must soon clear those that it has. Otherwise they move too.
+//! 4. None of that moves the load of a stand-in within its [term](crate::term). The rival gets only what it has left out.
 //!
 //! So a liar that answers just enough can hold a submission for the patience, `DOUBT_MAX` and `CLEARING_MAX`, and a few tests.
+//! A stand-in that carries half of the load can keep a backlog for its term too.
 
 use std::time::Duration;
 
@@ -179,6 +181,9 @@ impl<T, A> Dispatcher<T, A> {
             Some(Some(slot)) if peer.reached > slot.sent_at + OVERTAKING_MARGIN => true,
             _ => !peer.has_receipt_since(lately),
         };
+        if self.is_in_term(now, late) {
+            return self.rescue_overtaken(now, late, rival);
+        }
         if is_first && is_passed {
             return self.abandon(now, late, Some(rival), Cause::PassedOver);
         }
@@ -199,6 +204,15 @@ impl<T, A> Dispatcher<T, A> {
             if held as f64 > held_then as f64 * (1.0 - due_share) {
                 self.abandon(now, late, Some(rival), Cause::PassedOver);
             }
+        }
+    }
+
+    /// Rule 4.
+    fn rescue_overtaken(&mut self, now: Duration, late: ValidatorId, rival: ValidatorId) {
+        let before = self.peer(late).reached.saturating_sub(self.patience.get());
+        let overtaken = self.held_by(late).take_while(|(_, slot)| slot.sent_at < before);
+        for id in Vec::from_iter(overtaken.map(|(_, slot)| slot.id)) {
+            self.send_spare(now, rival, id, Purpose::Test(late));
         }
     }
 

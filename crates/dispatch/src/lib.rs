@@ -22,6 +22,7 @@ mod route;
 mod sending;
 mod silence;
 mod stream;
+mod term;
 
 use std::time::Duration;
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use switchyard_types::ValidatorId;
 
 use crate::Id;
+use crate::term::Term;
 
 const SWEEP_ENTRIES_MIN: usize = 1024;
 
@@ -25,6 +26,7 @@ pub(crate) struct Route {
     pub target: ValidatorId,
     /// When that took over.
     pub since: Duration,
+    pub term: Term,
     /// How many stand-ins it has had since it left its home.
     pub stand_ins: u32,
     /// How many reviews in a row its stand-in has lost.
@@ -42,6 +44,7 @@ impl Route {
             sweep_at_entries: 0,
             target: home,
             since: now,
+            term: Term::default(),
             stand_ins: 0,
             reviews_lost: 0,
             begun: 0,
@@ -65,6 +68,9 @@ impl Route {
         if self.target != target {
             (self.target, self.since, self.reviews_lost) = (target, now, 0);
             self.stand_ins = if is_home { 0 } else { self.stand_ins + 1 };
+            if !is_home {
+                self.term.begin(now);
+            }
         }
     }
 

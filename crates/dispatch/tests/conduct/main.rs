@@ -98,6 +98,28 @@ fn a_liar_that_answers_just_enough_holds_nothing_for_long() {
     }
 }
 
+/// Each validator takes a single copy at once, and none can carry the whole load.
+#[test]
+fn a_backlog_that_no_validator_can_work_off_does_not_scatter() {
+    let mut model = Model::new(49, 1);
+    model.conducts.fill(Narrow(RATE * 4 / 5));
+    model.run(20_000, LOAD);
+    assert!(users(&model) <= 4 && model.copies() < RATE / 10, "{:?}", model.received);
+}
+
+#[test]
+fn a_stand_in_that_lies_gains_little_by_its_term() {
+    let conducts = [(Censors(10), 2_000), (PassedOver, 1_500), (Narrow(20), 6_000), (Narrow(RATE * 2 / 3), 6_000)];
+    for (conduct, wait_max) in conducts {
+        let mut model = calm();
+        model.conducts[..2].copy_from_slice(&[Down, conduct]);
+        model.run(12_000, LOAD);
+        model.run(5_000, &[]);
+        assert!(model.received[1] > 100, "{conduct:?} has not stood in");
+        assert!(model.longest_wait(0, 0) < wait_max, "{conduct:?}: {}", model.longest_wait(0, 0));
+    }
+}
+
 #[test]
 fn sixteen_liars_in_a_row_delay_a_payment_by_seconds_at_most() {
     for (conduct, seed) in [Frozen, Down, PassedOver, Says(Verdict::Later)].into_iter().cycle().zip(0..80) {
@@ -184,7 +206,7 @@ fn a_submission_whose_turn_comes_too_late_for_an_answer_is_not_sent() {
         model.is_stalled = false;
         model.run(1_000, &[]);
         assert!(sent < RATE && model.received[0] == sent, "{} of {sent} went late", model.received[0] - sent);
-        assert_eq!(model.failures, vec![false; (RATE - sent) as usize]);
+        assert_eq!(model.failures.iter().filter(|has_left| !**has_left).count() as u64, RATE - sent);
     }
 }
 
