@@ -29,7 +29,7 @@ These runs keep them open for 1.5 to 7 s. The counted bytes stayed between 18 an
 | This code, if the allocator gives free pages back at once | 37 to 42 |
 
 So the count is right, and the rest is memory that the allocator keeps while replies take the place of closed connections. Waiting for room was the wrong guess, and was dropped.
-Giving pages back at once [stalls a busy validator](../measurements/the-nights-roofline.md). Doing so only after the room has closed connections is untried. The test is unchanged, so it can fail again on a busy machine.
+Giving pages back at once [stalls a busy validator](../measurements/the-nights-roofline.md). Doing so only after the room has closed connections is untried. [It has since been mended](../bugs/unread-replies-outgrew-their-room.md).
 
 ## What held
 

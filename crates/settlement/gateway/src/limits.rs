@@ -29,6 +29,9 @@ pub const LIGHT_CALLS_BYTES_MAX: usize = 64 << 10;
 pub const STOCK_REQUEST_BYTES_MAX: usize = 512;
 /// What the gRPC library starts with, to decode a request and again to encode a reply.
 pub const CODEC_BUFFER_BYTES: usize = 8 << 10;
+/// An unsent reply counts twice up to this size. The allocator keeps pages for each size, so replies cannot use those that
+/// ended calls have left.
+pub const REPLY_SLACK_BYTES_MAX: usize = 256 << 10;
 /// After a failure to accept, such as for want of file descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How often a connection compares the clock with its certificates' dates. One long timer would miss a step of the clock.

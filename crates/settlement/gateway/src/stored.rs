@@ -191,6 +191,11 @@ pub fn at_odds(height: Height) -> Refusal {
     )
 }
 
+/// For the many small items of a reply, which is counted by its length. An encoder's own buffer has a kilobyte at least.
+pub fn encode_tightly(item: &impl borsh::BorshSerialize) -> Bytes {
+    Bytes::copy_from_slice(&encode(item))
+}
+
 pub fn behind(newest: Height) -> Refusal {
     Refusal::new(Cause::Behind, newest.0, format!("this validator has reached only height {newest}"))
 }

@@ -118,14 +118,20 @@ fn a_flood_that_pauses_passes_for_a_light_client_only_once_the_window_has_had_ro
     assert_eq!(cut_at(4, 0), [1, 0]);
 }
 
+/// What the least cap and the default one give to clients.
+fn least_and_usual_bytes() -> [usize; 2] {
+    let committee = switchyard_types::Committee::new(49);
+    [CLIENT_BYTES_MIN, Budget::new(usual_cap_bytes(committee), committee).unwrap().clients_bytes]
+}
+
 #[test]
 fn clients_that_hold_all_they_can_leave_memory_for_one_that_holds_little() {
-    for hoarders in [1, 8, 100] {
-        let (door, now) = (Door::<Ticket>::default(), Instant::now());
+    for (bytes, hoarders) in least_and_usual_bytes().into_iter().flat_map(|its| [1, 8, 100].map(|many| (its, many))) {
+        let (door, now) = (Door::<Ticket>::new(bytes), Instant::now());
         let reserve = |visitor: &Visitor| door.admit(now, visitor, visitor.calls, None, 150).reserve(150);
         let visitors: Vec<_> = (0..hoarders).map(|_| door.new_visitor()).collect();
-        let _held: Vec<_> = visitors.iter().cycle().take(100_000).filter_map(reserve).collect();
-        assert!((CLIENT_BYTES_MIN * 7 / 8..CLIENT_BYTES_MIN).contains(&door.reserved_bytes()));
+        let _held: Vec<_> = visitors.iter().cycle().take(bytes / 250).filter_map(reserve).collect();
+        assert!((bytes * 7 / 8..bytes).contains(&door.reserved_bytes()));
         assert!(reserve(&visitors[0]).is_none() && reserve(&door.new_visitor()).is_some());
     }
 }
@@ -192,9 +198,7 @@ fn what_was_sent_on_credit_outlasts_a_stall_but_not_a_validator_that_is_behind()
 /// That is twice a busy member's load on the busiest night, for over a second.
 #[test]
 fn the_usual_cap_gives_one_client_credit_for_100_000_open_transfers() {
-    let committee = switchyard_types::Committee::new(49);
-    let budget = Budget::new(usual_cap_bytes(committee), committee).unwrap();
-    for (clients_bytes, suffices) in [(CLIENT_BYTES_MIN, false), (budget.clients_bytes, true)] {
+    for (clients_bytes, suffices) in least_and_usual_bytes().into_iter().zip([false, true]) {
         let door = Door::<Ticket>::new(clients_bytes);
         let Eager { visitor, stream, mut credit, .. } = Eager::new(&door);
         let (now, mut held) = (Instant::now(), Vec::new());
@@ -208,14 +212,18 @@ fn the_usual_cap_gives_one_client_credit_for_100_000_open_transfers() {
 
 #[test]
 fn credit_ends_before_memory_does_unless_the_stream_is_owed_nothing() {
-    let (door, start) = (Door::default(), Instant::now());
+    least_and_usual_bytes().into_iter().for_each(spend_all_memory);
+}
+
+fn spend_all_memory(bytes: usize) {
+    let (door, start) = (Door::new(bytes), Instant::now());
     let mut clients = [(); 4].map(|()| Eager::new(&door));
     door.set_intake(room(1 << 20));
     for now in (0..500).map(|step| start + STEP * step) {
         clients.iter_mut().for_each(|client| client.send(&door, now, 0));
         door.cut(now);
     }
-    assert!(door.reserved_bytes() > CLIENT_BYTES_MIN * 7 / 8);
+    assert!(door.reserved_bytes() > bytes * 7 / 8);
     let Eager { visitor, stream, credit, .. } = &mut clients[0];
     for is_owed in [true, false] {
         door.grant(visitor, *stream, credit, is_owed);

@@ -162,7 +162,7 @@ impl Unsent {
         let (waiting, buffer) = &mut *call.reply.lock();
         *waiting += bytes.len();
         call.caller.unsent_bytes.fetch_add(bytes.len(), Relaxed);
-        buffer.raise_to(CODEC_BUFFER_BYTES + *waiting);
+        buffer.raise_to(CODEC_BUFFER_BYTES + *waiting + REPLY_SLACK_BYTES_MAX.min(*waiting));
         call.caller.enforce();
         Self { bytes, call: call.clone() }
     }

@@ -116,7 +116,7 @@ fn reply(request: &AccountsRequest, height: Height, found: Vec<Found>) -> Result
     let (mut accounts, mut to_join) = (Vec::with_capacity(found.len()), Vec::new());
     for (&id, (account, mut proof)) in request.accounts.iter().zip(found) {
         to_join.extend(proof.take_if(|_| request.joint_proof).map(|proof| (AccountId(id), *proof)));
-        let proof = proof.map(|proof| encode(&proof).into()).unwrap_or_default();
+        let proof = proof.map(|proof| stored::encode_tightly(&proof)).unwrap_or_default();
         accounts.push(state(request, AccountId(id), account, height, proof)?);
     }
     let proof = AccountsProof::join(to_join).map(|proof| encode(&proof).into()).unwrap_or_default();

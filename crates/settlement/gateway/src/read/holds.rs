@@ -76,6 +76,6 @@ pub async fn open_holds(
         (Height(request.height), request.start, request.start.saturating_add(PAGE_CELLS));
     let list = move |context: &Context| context.with_ledger(|ledger| ledger.open_holds(start..end, height));
     let page = turn.read(Source::Ledger, list).await?;
-    let records = page.iter().flatten().map(|record| encode(record).into()).collect();
+    let records = page.iter().flatten().map(crate::stored::encode_tightly).collect();
     Ok(OpenHoldsReply { records, next: page.map(|_| end) })
 }

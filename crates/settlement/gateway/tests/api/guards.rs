@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use switchyard_api::*;
-use switchyard_engine::budget::CLIENT_BYTES_MIN;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 use tonic::body::Body;
@@ -72,13 +71,13 @@ async fn a_flood_that_is_never_ordered_is_busy_within_the_cap() {
     let mut validator = Validator::new();
     let large = vec![validator.chain.pay_all(None, vec![transfer(1, 2, 1); 2_000]); 5];
     let mut stream = validator.stream().await;
-    let held = CLIENT_BYTES_MIN / encode(&large[0]).len();
+    let held = usual_clients_bytes() / encode(&large[0]).len();
     (0..held).for_each(|_| stream.send(&large));
 
     let answers = stream.answers(held * (large.len() - 1)).await;
 
     assert!(answers.iter().all(|answer| *answer == Err(Cause::Busy)));
-    assert!((1..=CLIENT_BYTES_MIN).contains(&validator.submission_bytes()));
+    assert!((1..=usual_clients_bytes()).contains(&validator.submission_bytes()));
 }
 
 #[tokio::test]

@@ -21,6 +21,12 @@ use tonic::{Status, Streaming};
 
 use crate::chain::Chain;
 
+/// What the default cap gives to clients' submissions.
+pub fn usual_clients_bytes() -> usize {
+    use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
+    Budget::new(CAP_BYTES_DEFAULT, Committee::new(49)).unwrap().clients_bytes
+}
+
 pub struct Validator {
     pub chain: Chain,
     pub gateway: Arc<Gateway>,
@@ -70,7 +76,7 @@ impl Validator {
             me: ValidatorId(0),
             tls,
             buffer_cap_bytes: 1 << 28,
-            clients_bytes: switchyard_engine::budget::CLIENT_BYTES_MIN,
+            clients_bytes: usual_clients_bytes(),
             connections_bytes: CONNECTIONS_BYTES,
             sockets_max: usize::MAX,
         };
