@@ -5,7 +5,7 @@
 //!
 //! 1. An origin *earns* as many bytes as it had among the last [`EARNING_BYTES`] that were committed.
 //! 2. It gets *leases* on that much room, if so much is free. No room is leased twice. From version 5 on, each earned byte
-//!    stands for [`GAIN`] bytes of room.
+//!    stands for [`GAIN`] bytes of room, and an origin gets further leases only while more are left for others.
 //! 3. It admits payments only for room that it has both earned and leased.
 //! 4. A lease ends a payment's lifetime after it was last earned. So a leader can stop an origin from admitting more, but
 //!    cannot take the room of what it has admitted.
@@ -33,6 +33,9 @@ const BUSY_ORIGINS_MAX: usize = 8;
 const LEASE_BYTES: usize = 512 << 10;
 /// An origin then admits no more than fits a leader's pipeline, so one commit can serve the whole of a censored queue.
 const LEASES_PER_ORIGIN_MAX: usize = 8;
+/// Each lease that an origin has keeps so many free for others. Two busy members and their first stand-ins would otherwise
+/// take them all for a minute, and a third stand-in could carry only a part of its load.
+const KEPT_LEASES_PER_RANK: usize = 2;
 
 struct Lease {
     origin: ValidatorId,
@@ -99,7 +102,9 @@ impl Credit {
             self.bytes -= bytes as usize;
         }
         let wanted = self.leases_of(source)..leases_for(self.earned_bytes[source.index()]);
-        let granted = wanted.take(ROOM_BYTES / LEASE_BYTES - self.leases.len());
+        let free = (1..=ROOM_BYTES / LEASE_BYTES - self.leases.len()).rev();
+        let kept_per_rank = if self.gain > 1 { KEPT_LEASES_PER_RANK } else { 0 };
+        let granted = wanted.zip(free).map_while(|(rank, free)| (free > kept_per_rank * rank).then_some(rank));
         self.leases.extend(granted.map(|rank| Lease { origin: source, rank, earned: self.time }));
     }
 
@@ -191,8 +196,21 @@ mod tests {
         assert_eq!(fill_after(pool, Duration::ZERO, 200, 1), 52);
         pool.credit.follow(FormatVersion::V5);
         let fill = |origin| fill_after(pool, Duration::ZERO, 200, origin);
-        assert_eq!([1, 2, 3, 4, 5].map(fill), [135 - 52, 135, 135, 135, 10]);
+        assert_eq!([1, 2, 3, 4, 5].map(fill), [135 - 52, 135, 104, 73, 41]);
         assert!(pool.loose_bytes() <= 5 * SHARE_BYTES + LENT_BYTES_MAX);
+    }
+
+    #[test]
+    fn the_fourth_stand_in_of_a_minute_still_gets_room_and_no_room_is_leased_twice() {
+        let (mut credit, id) = (Credit::new(Committee::new(49)), batch(0).id());
+        credit.follow(FormatVersion::V5);
+        let earn = |source| {
+            (0..100).for_each(|_| credit.note_commit(BatchRef { id, source }));
+            credit.usable_bytes(source)
+        };
+        let rooms = Vec::from_iter((0..49).map(ValidatorId).map(earn));
+        assert!(rooms[..6].iter().all(|bytes| *bytes >= 3 << 20), "{rooms:?}");
+        assert_eq!(rooms.iter().sum::<usize>(), LENT_BYTES_MAX);
     }
 
     #[test]
