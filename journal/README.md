@@ -103,6 +103,7 @@ The decisions that still hold come first in each group.
 - [Two payments in a row had the same time](bugs/two-blocks-at-one-time.md)
 - [Two stalls at a pilot's end](bugs/two-stalls-at-a-pilots-end.md)
 - [Under `raft`, an outage that it tolerates made old holds unanswerable](bugs/a-raft-minority-made-old-holds-unanswerable.md)
+- [Unread replies outgrew their room](bugs/unread-replies-outgrew-their-room.md)
 - [Waits outlast an outage](bugs/waits-outlast-an-outage.md)
 - [Withdrawals deposed honest leaders](bugs/withdrawals-deposed-honest-leaders.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Zeroed bytes swallowed the lines of a file](bugs/zero-bytes-swallowed-lines.md)

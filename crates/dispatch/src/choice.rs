@@ -208,7 +208,8 @@ impl<T, A> Dispatcher<T, A> {
     /// Whether it is a stand-in that has begun to serve, and whose [term](crate::term) holds.
     pub(crate) fn is_in_term(&self, now: Duration, validator: ValidatorId) -> bool {
         let has_served = |since| self.peers.get(&validator).is_some_and(|its| its.has_receipt_since(since));
-        let mut routes = self.routes.values().filter(|route| route.target == validator && route.stand_ins > 0);
+        let mut routes =
+            self.routes.values().filter(|route| route.target == validator && route.stand_ins > 0);
         routes.any(|route| has_served(route.since) && route.term.holds(now))
     }
 

@@ -109,7 +109,8 @@ fn a_backlog_that_no_validator_can_work_off_does_not_scatter() {
 
 #[test]
 fn a_stand_in_that_lies_gains_little_by_its_term() {
-    let conducts = [(Censors(10), 2_000), (PassedOver, 1_500), (Narrow(20), 6_000), (Narrow(RATE * 2 / 3), 6_000)];
+    let conducts =
+        [(Censors(10), 2_000), (PassedOver, 1_500), (Narrow(20), 6_000), (Narrow(RATE * 2 / 3), 6_000)];
     for (conduct, wait_max) in conducts {
         let mut model = calm();
         model.conducts[..2].copy_from_slice(&[Down, conduct]);

@@ -104,7 +104,8 @@ impl Credit {
         let wanted = self.leases_of(source)..leases_for(self.earned_bytes[source.index()]);
         let free = (1..=ROOM_BYTES / LEASE_BYTES - self.leases.len()).rev();
         let kept_per_rank = if self.gain > 1 { KEPT_LEASES_PER_RANK } else { 0 };
-        let granted = wanted.zip(free).map_while(|(rank, free)| (free > kept_per_rank * rank).then_some(rank));
+        let granted =
+            wanted.zip(free).map_while(|(rank, free)| (free > kept_per_rank * rank).then_some(rank));
         self.leases.extend(granted.map(|rank| Lease { origin: source, rank, earned: self.time }));
     }
 

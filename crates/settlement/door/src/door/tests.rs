@@ -126,7 +126,9 @@ fn least_and_usual_bytes() -> [usize; 2] {
 
 #[test]
 fn clients_that_hold_all_they_can_leave_memory_for_one_that_holds_little() {
-    for (bytes, hoarders) in least_and_usual_bytes().into_iter().flat_map(|its| [1, 8, 100].map(|many| (its, many))) {
+    for (bytes, hoarders) in
+        least_and_usual_bytes().into_iter().flat_map(|its| [1, 8, 100].map(|many| (its, many)))
+    {
         let (door, now) = (Door::<Ticket>::new(bytes), Instant::now());
         let reserve = |visitor: &Visitor| door.admit(now, visitor, visitor.calls, None, 150).reserve(150);
         let visitors: Vec<_> = (0..hoarders).map(|_| door.new_visitor()).collect();
