@@ -235,14 +235,18 @@ fn the_leader_stays_while_load_first_fills_the_lines() {
 #[test]
 #[should_panic(expected = "the dip delays a payment")]
 fn no_payment_waits_ten_seconds_at_the_first_dip_of_wide_lines() {
-    let mut cluster = start(Hardware::new(4.0, 100.0), 7);
-    let everyone = cluster.everyone();
-    let crowd = Crowd { transfers_per_payment: 100, is_tagged: true, ..Crowd::at(&everyone) };
-    let crowd = cluster.add_crowd(crowd, 20_000);
-    assert!(cluster.measure(seconds(2)).of(crowd).wait(100).unwrap() < seconds(1));
-    everyone.iter().for_each(|&machine| cluster.set_hardware(machine, Hardware::new(4.0, 1.0)));
-    let wait = cluster.measure(seconds(16)).of(crowd).wait(100).unwrap();
-    assert!(wait < seconds(10), "the dip delays a payment by {wait:?}");
+    // It shows on about every other seed.
+    for seed in seed()..seed() + 6 {
+        let setup = Setup::on(Hardware::new(4.0, 100.0), "panel", 7);
+        let mut cluster = quiet(Setup { seed, map: Some(Map::new(wan5())), ..setup });
+        let everyone = cluster.everyone();
+        let crowd = Crowd { transfers_per_payment: 100, is_tagged: true, ..Crowd::at(&everyone) };
+        let crowd = cluster.add_crowd(crowd, 20_000);
+        assert!(cluster.measure(seconds(2)).of(crowd).wait(100).unwrap() < seconds(1));
+        everyone.iter().for_each(|&machine| cluster.set_hardware(machine, Hardware::new(4.0, 1.0)));
+        let wait = cluster.measure(seconds(16)).of(crowd).wait(100).unwrap();
+        assert!(wait < seconds(10), "the dip delays a payment by {wait:?}");
+    }
 }
 
 /// A network that has been offered more than its lines carry for 12 s, and the figures of the last 4.
