@@ -306,7 +306,7 @@ pub trait Host {
     }
 
     /// Whether an honest validator has committed more than this one, or this one hears no majority. What looks like a stall may
-    /// then be this one's own.
+    /// then be this one's own. It is false without a [load](Self::is_loaded), since a needless change of view then costs little.
     fn trails(&self) -> bool {
         false
     }

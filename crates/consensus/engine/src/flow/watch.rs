@@ -95,13 +95,13 @@ impl Core {
 
     /// Whether the delays that this validator sees may well be its own. Liars need only nine of 33 honest complaints to depose a leader.
     fn is_poor_judge(&self) -> bool {
-        self.trails() || self.peers[self.me()].slow
+        self.trails() || self.is_loaded() && self.peers[self.me()].slow
     }
 
-    /// Whether it hears no majority. Either its own line has stopped, or too few are left to change the leader.
+    /// Whether it hears no majority under a load. Either its own line has stopped, or too few are left to change the leader.
     pub(super) fn is_deaf(&self) -> bool {
         let heard = self.peers.others().filter(|&peer| !self.is_silent(peer));
-        heard.count() + 1 < self.peers.committee().quorum(FaultModel::Crash)
+        self.is_loaded() && heard.count() + 1 < self.peers.committee().quorum(FaultModel::Crash)
     }
 
     fn review_mempool(&mut self) {
