@@ -92,6 +92,18 @@ CASES = {
     "rough": replace(NIGHT, rough=1),
     "rough-liars": replace(LIARS, rough=1),
     "retire": replace(NIGHT, command="member+now+--retire=48"),
+    # For hundreds of small machines: the leader dies, and then the protocol changes. So many take a minute to connect.
+    "crowd": Case(
+        load="--rate 1000",
+        accounts=100_000,
+        keys=1_000,
+        lead=90,
+        seconds=70,
+        tail=70,
+        fault="kill",
+        command="switch+now+--to=pbft+--in-blocks=60+--timeout=45",
+        command_at=22,
+    ),
     # This needs a build with the feature `trial-release`.
     "rolling": replace(
         NIGHT,
