@@ -25,6 +25,10 @@ const SLOWDOWN_MAX: u32 = 4;
 const PROPOSAL_EXPONENT: f64 = 0.4;
 const INTAKE_EXPONENT: f64 = 0.75;
 const LOAD_WEIGHT_MAX: f64 = 3.0;
+/// What no payment waits for grows with the load itself, up to so many times: the intervals of probes and of a follower's checks.
+const UNHURRIED_WEIGHT_MAX: f64 = 2.0;
+/// The most that this adds to a read. A large network's probes are far apart already.
+const PROBE_DELAY_MAX: Duration = Duration::from_millis(45);
 /// The interval between one origin's batches, in hundredths of a proposal's. Each batch costs the leader a packet, so
 /// each of a crowd adds one. At the most, the leader takes about 3,200 batches a second, and a proposal has room for all.
 const INTAKE_PERCENT_MIN: u32 = 40;
@@ -33,6 +37,10 @@ const INTAKE_PERCENT_MAX: u32 = 110;
 const CROWD_SLOWDOWN_PERCENT_MAX: u32 = 50;
 /// So many proposals or batches may follow each other before the floor holds them back.
 const FLOOR_BURST: u32 = 32;
+/// A block's votes cost each validator more in a larger network, so the floor grows with its size beyond this.
+const FLOOR_VALIDATORS: u32 = 24;
+/// But it adds at most this part of a round trip to a wait that has two or more.
+const FLOOR_ROUND_TRIP_PARTS: u32 = 3;
 /// A larger one is worth its cost, and a backlog must not wait for the floor.
 const FLOOR_BYTES_MAX: usize = 16 << 10;
 
@@ -48,7 +56,7 @@ pub struct Pace {
     pub leader_check: Duration,
     /// Between a follower's signature checks, unless a proposal waits for one.
     pub follower_check: Duration,
-    /// Between probes for reads of the latest state.
+    /// Between probes for reads of the latest state. Each costs a packet to every peer, and one back.
     pub probe: Duration,
     /// Votes that are further apart than this can go directly to everybody.
     pub quiet: Duration,
@@ -87,13 +95,14 @@ impl Pace {
                 .min(direct * SLOWDOWN_MAX)
         };
         let proposal = loaded(PROPOSAL_EXPONENT);
+        let unhurried = load.clamp(1.0, UNHURRIED_WEIGHT_MAX);
         Self {
             direct,
             intake: loaded(INTAKE_EXPONENT) * (INTAKE_PERCENT_MIN + crowd).min(INTAKE_PERCENT_MAX) / 100,
             proposal,
             leader_check: proposal / leader_checks,
-            follower_check: proposal,
-            probe: direct * 4,
+            follower_check: proposal.mul_f64(unhurried),
+            probe: direct * 4 + (direct * 4).mul_f64(unhurried - 1.0).min(PROBE_DELAY_MAX),
             quiet: (direct + proposal) * 4,
         }
     }
@@ -121,6 +130,13 @@ impl Pace {
 pub struct Floor(Debt);
 
 impl Floor {
+    /// The mean time between two proposals of a trickle, given the `least` that a small network has.
+    pub fn between_proposals(least: Duration, committee: Committee, round_trip: Duration) -> Duration {
+        (least * committee.size() as u32 / FLOOR_VALIDATORS)
+            .min(round_trip / FLOOR_ROUND_TRIP_PARTS)
+            .max(least)
+    }
+
     /// Counts one more of so many `bytes`, and says how long the next must wait if they are to be `interval` apart on
     /// average. The heavier the `load`, the less their own cost counts beside that of their transfers.
     pub fn count(&mut self, now: Time, bytes: usize, interval: Duration, load: f64) -> Duration {
@@ -157,6 +173,21 @@ mod tests {
         let proposal =
             |load| Pace::new(Committee::new(49), Some(5), Duration::ZERO, load).proposal.as_millis();
         assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 16, 29]);
+    }
+
+    #[test]
+    fn probes_are_rarer_only_under_a_heavy_load() {
+        let probe = |load| Pace::new(Committee::new(49), Some(5), Duration::ZERO, load).probe.as_millis();
+        assert_eq!([0.0, 1.0, 1.5, 30.0].map(probe), [54, 54, 82, 99]);
+    }
+
+    #[test]
+    fn the_floor_is_higher_only_among_many_that_are_far_apart() {
+        let floor = |(size, round_trip_ms)| {
+            Floor::between_proposals(crate::ms(14), Committee::new(size), crate::ms(round_trip_ms))
+                .as_millis()
+        };
+        assert_eq!([(4, 150), (49, 2), (49, 60), (49, 150)].map(floor), [14, 14, 20, 28]);
     }
 
     #[test]

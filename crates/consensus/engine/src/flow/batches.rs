@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::*;
+use crate::mempool::checker::Rhythm;
 use crate::mempool::pool::Arrival;
 use crate::tuning::{LINK_SETTLED, PIECES_FIRST, SLOW_TRAILING, WITHHELD_SLACK};
 use crate::waste::Waste;
@@ -124,13 +125,19 @@ impl Core {
         }
     }
 
-    pub(super) fn check_spacing(&self) -> Duration {
-        let is_awaited = self.leader == Some(self.me()) || self.gathering.is_under_way();
-        if is_awaited { self.pace.leader_check } else { self.pace.follower_check }
+    /// Unless a steady leader carries batches, anybody may be the next to propose, or the network is so small that all count.
+    fn check_rhythm(&self) -> Rhythm {
+        let passes_on = self.leader == Some(self.me()) || self.gathering.is_under_way();
+        let is_on_panel = self.epoch.panel.is_some_and(|panel| panel.contains(self.me()));
+        Rhythm {
+            spacing: if passes_on { self.pace.leader_check } else { self.pace.follower_check },
+            is_awaited: passes_on || is_on_panel || !self.is_carrying(),
+        }
     }
 
     pub(super) fn start_checks(&mut self) {
-        while self.mempool.checker.due(self.check_spacing()).is_some_and(|due| due <= self.now) {
+        self.mempool.checker.rhythm = self.check_rhythm();
+        while self.mempool.checker.due().is_some_and(|due| due <= self.now) {
             self.outbox.push(self.mempool.checker.start(self.now, &self.mempool.pool));
         }
     }

@@ -83,6 +83,7 @@ impl Core {
         self.pace
             .slow_to(self.peers.line.proposal_interval(fan_out.unwrap_or(self.peers.committee().size())));
         self.pace.proposal = self.pace.proposal.max(self.config.proposal_interval_min);
+        self.reads.spacing = self.pace.probe;
         self.show_late_batches();
         self.show_manifest();
         let (overdue, holdings) = self.overdue();

@@ -1,4 +1,7 @@
 //! Groups batches from all senders into signature-check jobs, which are cheaper the larger they are.
+//!
+//! Among 1,000 keys, a signature costs 6.2 µs in a job of 450, and 3.9 in one of 2,000. But a job's batches wait for all of it.
+//! So jobs stay short where the next proposal waits for them, and grow elsewhere (journal/decisions/larger-signature-jobs.md).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,11 +13,15 @@ use super::pool::Pool;
 use crate::tuning::{SYNC_MEMORY, SYNC_TIME_MAX};
 use crate::{Map, Output, ms};
 
-/// A job of this size need not wait for more. With fewer than about 400 signatures, each costs up to twice as much.
-const JOB_BYTES_AMPLE: usize = 96 << 10;
+/// A short job of this size need not wait for more. With fewer than about 400 signatures, each costs up to twice as much.
+const SHORT_JOB_BYTES_AMPLE: usize = 96 << 10;
+const SHORT_JOB_BYTES_MAX: usize = BATCH_BYTES_MAX;
+const JOB_BYTES_MAX: usize = 4 * BATCH_BYTES_MAX;
+/// Even a short job may take one part in so many of a backlog. So a validator that falls behind checks more cheaply.
+const BACKLOG_PARTS: usize = 4;
 /// A quiet network never has so much to check.
 const BACKLOG_BYTES_MIN: usize = 64 << 10;
-/// A job has about 1,000 signatures at most, so liars cannot make one last this long on a healthy machine.
+/// A job has about 4,000 signatures at most, so liars cannot make one last this long on a healthy machine.
 const JOB_TIME_HEALTHY: Duration = ms(200);
 
 pub struct Unchecked {
@@ -24,8 +31,17 @@ pub struct Unchecked {
     pub turn: u64,
 }
 
+/// When jobs start, unless a proposal waits for one.
+#[derive(Clone, Copy)]
+pub struct Rhythm {
+    pub spacing: Duration,
+    /// Whether the others wait for this validator's checks, as for a leader's or a panel member's.
+    pub is_awaited: bool,
+}
+
 pub struct Checker {
     verifiers: usize,
+    pub rhythm: Rhythm,
     waiting: VecDeque<Unchecked>,
     waiting_bytes: usize,
     /// A proposal may be waiting for one of them.
@@ -34,20 +50,22 @@ pub struct Checker {
     /// The longest that a job has lately taken, and when it ended.
     slowest: (Duration, Time),
     last_job: u64,
-    last_started: Time,
+    /// When a job last left nothing waiting.
+    last_emptied: Time,
 }
 
 impl Checker {
     pub fn new(verifiers: usize) -> Self {
         Self {
             verifiers: verifiers.max(1),
+            rhythm: Rhythm { spacing: Duration::ZERO, is_awaited: true },
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             urgent: false,
             running: Map::default(),
             slowest: Default::default(),
             last_job: 0,
-            last_started: Time(0),
+            last_emptied: Time(0),
         }
     }
 
@@ -73,20 +91,22 @@ impl Checker {
         (self.waiting_bytes >= BACKLOG_BYTES_MIN).then(|| turns.min()).flatten()
     }
 
-    /// When the next job can start, if jobs are to be `spacing` apart.
-    pub fn due(&self, spacing: Duration) -> Option<Time> {
-        let at_once = self.urgent || self.waiting_bytes >= JOB_BYTES_AMPLE;
+    /// When the next job can start.
+    pub fn due(&self) -> Option<Time> {
+        let Rhythm { spacing, is_awaited } = self.rhythm;
+        let ample_bytes = if is_awaited { SHORT_JOB_BYTES_AMPLE } else { JOB_BYTES_MAX };
+        let at_once = self.urgent || self.waiting_bytes >= ample_bytes;
         let possible = !self.waiting.is_empty() && self.running.len() < self.verifiers;
-        possible.then(|| if at_once { self.last_started } else { self.last_started + spacing })
+        possible.then(|| if at_once { self.last_emptied } else { self.last_emptied + spacing })
     }
 
     /// Starts a job. If not all fit, those that proposals name go first, and then the others by their turns.
     pub fn start(&mut self, now: Time, pool: &Pool) -> Output {
-        if self.waiting_bytes > BATCH_BYTES_MAX {
+        let (mut batches, mut senders, mut room) = (Vec::new(), Vec::new(), self.room_bytes(pool));
+        if self.waiting_bytes > room {
             let rank = |batch: &Unchecked| (!pool.is_pinned(batch.id)).then_some(batch.turn);
             self.waiting.make_contiguous().sort_by_cached_key(rank);
         }
-        let (mut batches, mut senders, mut room) = (Vec::new(), Vec::new(), BATCH_BYTES_MAX);
         while let Some(next) = self.waiting.pop_front_if(|next| next.id.bytes as usize <= room) {
             self.waiting_bytes -= next.id.bytes as usize;
             if let Some(held) = pool.get(next.id).filter(|held| !held.checked) {
@@ -97,9 +117,21 @@ impl Checker {
         }
         self.urgent &= self.waiting.front().is_some_and(|next| pool.is_pinned(next.id));
         self.last_job += 1;
-        self.last_started = now;
+        if self.waiting.is_empty() {
+            self.last_emptied = now;
+        }
         self.running.insert(self.last_job, (now, senders));
         Output::Check { job: self.last_job, batches }
+    }
+
+    fn room_bytes(&self, pool: &Pool) -> usize {
+        let pinned = self.waiting.iter().filter(|batch| pool.is_pinned(batch.id));
+        let bytes = match (self.rhythm.is_awaited, self.urgent) {
+            (true, _) => self.waiting_bytes / BACKLOG_PARTS,
+            (false, true) => pinned.map(|batch| batch.id.bytes as usize).sum(),
+            (false, false) => self.waiting_bytes,
+        };
+        bytes.clamp(SHORT_JOB_BYTES_MAX, JOB_BYTES_MAX)
     }
 
     pub fn finish(&mut self, now: Time, job: u64) -> Vec<Unchecked> {

@@ -94,6 +94,39 @@ fn a_small_batch_is_checked_and_proposed_before_a_backlog() {
     assert_eq!(mempool.select(Set::default(), 0, None), [&[small], &backlog[..]].concat());
 }
 
+/// How many batches each job takes that is due at once, if so many of 64 KiB wait, of which a proposal awaits the first `pinned`.
+fn jobs(is_awaited: bool, waiting: u16, pinned: u16) -> Vec<usize> {
+    let (mut mempool, now) = (mempool(), Time(0));
+    mempool.checker = checker::Checker::new(usize::MAX);
+    mempool.checker.rhythm = checker::Rhythm { spacing: TICK, is_awaited };
+    for (number, batch) in (0..waiting).map(|number| (number, batch(number, 64 << 10))) {
+        if number < pinned {
+            mempool.pool.pin(batch.id());
+        }
+        assert!(mempool.add(now, batch, ORIGIN, Some(ORIGIN)) == Arrival::New);
+    }
+    if pinned > 0 {
+        mempool.checker.hurry();
+    }
+    let next = || {
+        mempool.checker.due().filter(|due| *due <= now)?;
+        let Output::Check { batches, .. } = mempool.checker.start(now, &mempool.pool) else { panic!() };
+        Some(batches.len())
+    };
+    std::iter::from_fn(next).collect()
+}
+
+#[test]
+fn jobs_that_others_await_are_short_unless_there_is_a_backlog() {
+    assert_eq!(jobs(true, 5, 0), [2, 2]);
+    assert_eq!(jobs(true, 40, 40)[..3], [8, 8, 6]);
+}
+
+#[test]
+fn other_jobs_fill_up_but_a_proposal_waits_only_for_its_own_batches() {
+    assert_eq!([jobs(false, 7, 0), jobs(false, 9, 0), jobs(false, 7, 3)], [vec![], vec![8], vec![3]]);
+}
+
 #[test]
 fn a_stream_of_small_batches_cannot_keep_a_large_one_out() {
     let mut mempool = mempool();

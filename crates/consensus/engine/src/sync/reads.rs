@@ -25,7 +25,7 @@ struct Probe {
 }
 
 pub struct Reads {
-    spacing: Duration,
+    pub spacing: Duration,
     /// The newest question, unless a probe covers it.
     unprobed: Option<ReadQuestion>,
     probes: VecDeque<Probe>,
