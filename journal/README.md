@@ -684,6 +684,7 @@ The decisions that still hold come first in each group.
 
 - [Fitting 49 validators on one machine](decisions/fitting-49-on-one-machine.md)
 - [Keeping names for good](decisions/names-for-good.md)
+- [Larger jobs of signature checks](decisions/larger-signature-jobs.md)
 - [Named payments expire together](decisions/named-payments-expire-together.md)
 - [Names on a cold cache](decisions/names-on-a-cold-cache.md)
 - [Names that count lines](decisions/names-that-count-lines.md)
