@@ -61,7 +61,13 @@ The cost is a further round trip, to the farthest witness, and some reading at 2
 
 **Leaving a validator that lags.** Waits cannot tell a slow machine from a backlog, and a backlog only follows its load to a stand-in. Regular test copies would have the same fault, since one copy always finds room.
 So the client compares heights. It asks a near rival, and 200 ms later its own validator. A stall of the client or its line can only make the second height larger. The rival must prove its height, or any near liar could draw the load away.
+Our first version did not look at the backlog. With four validators 300 ms apart and a pause of 3 s, waits stayed near 7 s in 5 of 19 runs, where the build before recovered in all of its 4.
+Those of the five that we looked into had a second stall, probably of the shared disk, and then a move of the load. We could not tell which rule had moved it, and on a disk in memory the two builds did equally well.
+A validator that works off a stall can lag for that very reason. So a lag now moves nothing if a submission has waited over 1.5 s, or within a stand-in's term.
+
 This misses a validator that keeps up with the chain but sends its batches late. For that, the client still relies on the validator's own word that it is slow, which now moves reads too.
+
+The script for the known issue of a flood on a narrow line no longer filled that line with its 5,000 reads a second. It now sends 40,000.
 
 ## What is left
 

@@ -40,12 +40,16 @@ def test_thousands_in_flight_settle_once_although_their_validator_fails(cluster:
     asyncio.run(scenario())
 
 
-def test_lists_of_submissions_and_reads_keep_their_order_and_no_error_hides_a_result(cluster: Cluster) -> None:
+def test_lists_of_submissions_and_reads_keep_their_order_and_no_error_hides_a_result(
+    cluster: Cluster,
+) -> None:
     network = cluster.network
     with Client(network) as client:
         signed = [pay(client, network, Transfer(number % 4, 5, number + 1)) for number in range(600)]
         unsent = pay(client, network, Transfer(0, 5, 1))
-        rent = [client.sign(network.genesis.test_account_key(6), Transfer(6, 7, one), "rent") for one in (1, 2)]
+        rent = [
+            client.sign(network.genesis.test_account_key(6), Transfer(6, 7, one), "rent") for one in (1, 2)
+        ]
         assert client.submit(rent[0])
         with pytest.raises(Refused, match="conflict"):
             client.submit_all([rent[1], *signed])
@@ -57,7 +61,9 @@ def test_lists_of_submissions_and_reads_keep_their_order_and_no_error_hides_a_re
         numbers = [5, 0, 7, 3, 5] * 100
         asked = [(number % 4, one.content.id) for number, one in enumerate(signed)] + [(0, unsent.content.id)]
         for proved in (True, False):
-            assert client.balances(numbers, proved=proved) == tuple(one.balance for one in client.accounts(numbers))
+            assert client.balances(numbers, proved=proved) == tuple(
+                one.balance for one in client.accounts(numbers)
+            )
             places = [(one.height, one.index) for one in client.payment_statuses(asked, proved=proved)]
             assert places == [(one.height, one.index) for one in paid] + [(None, None)]
             with pytest.raises(Refused, match="not_found"):

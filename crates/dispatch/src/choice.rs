@@ -24,6 +24,8 @@ const REVIEWS_LOST_MAX: u32 = 2;
 const STAND_INS_BY_NUMBER: u32 = 3;
 /// With fewer submissions open at a validator, its lag is not worth the calls that would show it.
 const WATCHED_SUBMISSIONS_MIN: usize = 16;
+/// A lag shows sooner than this, so longer waits have had another cause, such as a stall.
+const LAG_NOTICED_WITHIN: Duration = Duration::from_millis(1_500);
 
 /// What speaks against a validator, the gravest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -188,11 +190,15 @@ impl<T, A> Dispatcher<T, A> {
         rivals.get(turn.checked_rem(rivals.len())?).copied()
     }
 
-    /// The driver has proof that `late` is well behind `rival`. What it has been sent stays there.
-    pub fn on_lag(&mut self, now: Duration, late: ValidatorId, rival: ValidatorId) {
-        if self.peer(late).suspect(now, true) {
+    /// The driver has proof that `late` is well behind `rival`. What it has been sent stays there. Returns whether it is left. It is
+    /// not if the load may be why it lags: as a stand-in within its term, or while it works off an older backlog.
+    pub fn on_lag(&mut self, now: Duration, late: ValidatorId, rival: ValidatorId) -> bool {
+        let has_backlog = self.oldest_at(late).is_some_and(|oldest| now > oldest.since + LAG_NOTICED_WITHIN);
+        let is_left = !has_backlog && !self.is_in_term(now, late) && self.peer(late).suspect(now, true);
+        if is_left {
             self.steer_all(now, Some(rival));
         }
+        is_left
     }
 
     /// Now and then, a new submission's absent `home` gets a spare copy, and so does a rival of its `stand_in`.

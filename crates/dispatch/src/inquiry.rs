@@ -105,7 +105,7 @@ impl<T, A> Dispatcher<T, A> {
             .filter(move |(number, slot)| self.is_relied_on(validator, *number, slot))
     }
 
-    fn oldest_at(&mut self, validator: ValidatorId) -> Option<Oldest> {
+    pub(crate) fn oldest_at(&mut self, validator: ValidatorId) -> Option<Oldest> {
         let waiting_since = |id| {
             let open = self.open.get(&id)?;
             Some(open.since.max(self.routes[&open.route].since))

@@ -6,7 +6,7 @@ CONTROL=1 keeps the reads within the lines.
 from lines import net_behind, run
 from net import CONTROL, expect
 
-VALIDATORS, FLOOD, DELAY_MS_MAX = 4, 30 if CONTROL else 5000, 150
+VALIDATORS, FLOOD, DELAY_MS_MAX = 4, 30 if CONTROL else 40_000, 150
 
 net = net_behind("100mbit", VALIDATORS)
 queue = ("root", "tbf", "rate", "2mbit", "burst", "16k", "latency", "2s")

@@ -24,8 +24,9 @@ impl Streams {
     pub(super) async fn watch_lag(self: Arc<Self>, target: ValidatorId) {
         for turn in 0.. {
             let Some(rival) = self.state.lock().dispatcher.near_rival(target, turn) else { break };
-            if self.prove_lag(target, rival).await.is_some() {
-                self.step(|state, now| state.dispatcher.on_lag(now, target, rival));
+            if self.prove_lag(target, rival).await.is_some()
+                && self.step(|state, now| state.dispatcher.on_lag(now, target, rival))
+            {
                 self.healths.iter().for_each(|health| health.suspect(target));
             }
         }

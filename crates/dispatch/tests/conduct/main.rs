@@ -168,6 +168,24 @@ fn a_stand_in_takes_its_own_members_payments_in_turn_with_a_backlog() {
 }
 
 #[test]
+fn a_lag_moves_the_load_once_and_not_out_of_a_backlog() {
+    let lags = |model: &mut Model, late| {
+        model.dispatcher.on_lag(Duration::from_millis(model.now), ValidatorId(late), ValidatorId(late + 1))
+    };
+    let mut model = calm();
+    assert!(lags(&mut model, 0));
+    model.run(600, LOAD);
+    assert!(!lags(&mut model, 1));
+    assert_eq!(model.dispatcher.target_for(ValidatorId(0)), ValidatorId(1));
+    assert_eq!(model.copies(), model.dispatcher.sent().probes);
+
+    let mut model = calm();
+    model.is_stalled = true;
+    model.run(2_000, LOAD);
+    assert!(!lags(&mut model, 0));
+}
+
+#[test]
 fn a_planned_stop_costs_no_wait_and_copies_no_payment() {
     let mut model = calm();
     model.conducts[0] = Draining;
