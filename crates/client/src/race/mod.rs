@@ -383,10 +383,10 @@ where
             }
             // The height asked for may be at fault, and all may say the same: get through them quickly.
             (Some(Cause::Behind | Cause::Pruned), Kind::Read) => {
-                if self.asked.len() > 1 && !self.health.take_retry(Instant::now(), self.began) {
-                    return Err(self.tally.give_up(Kind::Read, None));
+                match self.asked.len() == 1 || self.health.take_retry(Instant::now(), self.began) {
+                    true => self.widen(self.running.len() + 2),
+                    false => self.pause(),
                 }
-                self.widen(self.running.len() + 2);
             }
             _ if witnesses_wanted > 0 => self.widen(witnesses_wanted),
             _ => {

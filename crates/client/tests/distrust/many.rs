@@ -76,6 +76,17 @@ async fn a_submission_whose_proof_covers_a_forgotten_one_is_sent_again() {
     assert_eq!(net.client.sent(), Sent { first: 2, refused: 1, ..Sent::default() });
 }
 
+#[tokio::test(start_paused = true)]
+async fn reads_that_have_used_up_their_retries_go_on_to_the_validator_that_is_not_behind() {
+    tick_while_idle();
+    let net = crate::reads::three_blocks(&[Refuses(Cause::Behind); VALIDATORS - 1]);
+    net.let_all_attest();
+    let client = net.client.starting_at(ValidatorId(0)).unwrap().with_timeout(Duration::from_secs(600));
+    for read in futures_util::future::join_all((0..3_000).map(|_| client.block(Height(1)))).await {
+        read.unwrap();
+    }
+}
+
 /// Account 0 has paid 1 to account 1 in each of [`COUNT`] blocks, and the client knows how far each validator is.
 async fn busy_member() -> (Fakes, Vec<(AccountId, SubmissionId)>) {
     let test = TestNetwork { accounts: COUNT * VALIDATORS as u32, ..TEST };
