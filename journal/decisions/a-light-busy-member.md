@@ -67,6 +67,13 @@ A validator that works off a stall can lag for that very reason. So a lag now mo
 
 This misses a validator that keeps up with the chain but sends its batches late. For that, the client still relies on the validator's own word that it is slow, which now moves reads too.
 
+**Python.** Its one thread pays for an `asyncio` future for each call, so it got lists too. These are single runs of 4 s against four local validators, with a module from the development profile.
+
+| Calls a second | One at a time, 2,000 in flight | In lists of 500, 8,000 in flight | Target |
+|---|---|---|---|
+| Payments, with signing | 28,600 | 69,700 | 50,000 |
+| Proved balances of 10,000 accounts | 56,400 | 327,000 | 100,000 |
+
 The script for the known issue of a flood on a narrow line no longer filled that line with its 5,000 reads a second. It now sends 40,000.
 
 ## What is left
