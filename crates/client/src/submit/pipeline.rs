@@ -39,7 +39,7 @@ const FINISHED_MAX: usize = 512;
 pub struct Pipeline<T> {
     client: Client,
     on_streams: Slab<Open<T>>,
-    ends: (UnboundedSender<(usize, Ended)>, UnboundedReceiver<(usize, Ended)>),
+    ends: (UnboundedSender<KeyedEnd>, UnboundedReceiver<KeyedEnd>),
     /// Those that take more than one answer from the streams.
     others: JoinSet<Finished<T>>,
 }
@@ -50,6 +50,8 @@ pub struct Finished<T> {
     pub tag: T,
     pub result: Result<Confirmation, Error>,
 }
+
+type KeyedEnd = (usize, Ended);
 
 struct Open<T> {
     submission: Submission,

@@ -64,7 +64,9 @@ async fn a_digest_covers_the_ids_and_outcomes_at_the_places_asked_for() {
     let mut validator = Validator::new();
     let list = validator.chain.pay_all(None, vec![transfer(1, 2, 1), transfer(1, 2, u64::MAX)]);
     let [second, third] = [(); 2].map(|()| validator.chain.pay(1, 2, 5));
-    validator.commit(vec![vec![batch(&[list.clone(), second.clone()])], vec![batch(&[third.clone()])]]).await;
+    validator
+        .commit(vec![vec![batch(&[list.clone(), second.clone()])], vec![batch(std::slice::from_ref(&third))]])
+        .await;
     let mut expected = OutcomesDigest::default();
     let (settled, mixed) = ([Outcome::Settled], [Outcome::Settled, Outcome::InsufficientFunds]);
     for (submission, outcomes) in [(list, &mixed[..]), (second, &settled), (third, &settled)] {
