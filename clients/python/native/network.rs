@@ -174,6 +174,7 @@ pub fn network(value: &Object) -> PyResult<Network> {
     let observers = each(field!(value.observers), text)?;
     let reads_from_validators = field!(value.reads_from_validators).extract()?;
     Ok(Network {
+        institution: None,
         genesis,
         validators,
         observers,

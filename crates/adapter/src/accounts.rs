@@ -30,6 +30,9 @@ struct Known {
     /// The highest block at which one of them was read.
     read_at: Height,
     times_forgotten: u64,
+    /// An institution cannot tell a stranger's account from one that has yet to be opened for it. It has had no new one after
+    /// this block, as far as the index reaches.
+    opened_at: Height,
     /// This process has last raised its fences before version 5.
     has_old_fences: bool,
     units: Vec<Unit>,
@@ -60,6 +63,13 @@ impl Accounts {
         if std::mem::replace(&mut known.has_old_fences, is_old) && !is_old {
             known.accounts.clear();
         }
+    }
+
+    /// For an institution, whose accounts may have grown up to the block at `height`.
+    pub fn note_opening(&self, height: Height) {
+        let known = &mut *self.0.write();
+        known.accounts.retain(|_, own| own.is_some());
+        known.opened_at = known.opened_at.max(height);
     }
 
     /// An account other than `lost` that had `key` when it was last read.
@@ -105,9 +115,28 @@ impl Adapter {
             return Ok(*known);
         }
         let generation = self.client.generation();
+        if self.client.is_institution() {
+            let floor = self.accounts.0.read().opened_at;
+            return Box::pin(self.find_institutions(id, floor)).await;
+        }
         match Box::pin(self.client.recent_account(id)).await {
             Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
             read => Ok(self.remember(id, generation, read?)),
+        }
+    }
+
+    /// That it is a stranger's must hold at `floor` or later.
+    async fn find_institutions(&self, id: AccountId, floor: Height) -> Result<Option<OwnAccount>> {
+        let generation = self.client.generation();
+        match self.client.recent_account_if_any(id, floor).await? {
+            (height, Some(account)) => Ok(self.remember(id, generation, (height, account))),
+            (height, None) => {
+                let known = &mut *self.accounts.0.write();
+                if known.generation == Some(generation) && height >= known.opened_at && known.accounts.len() < REMEMBERED_MAX {
+                    known.accounts.entry(id).or_insert(None);
+                }
+                Ok(None)
+            }
         }
     }
 
@@ -136,7 +165,14 @@ impl Adapter {
         let member = self.options.member;
         let foreign =
             || Kind::Forbidden.because(format!("account {id} is not one of yours at member {member}"));
-        self.find_own(caller, id).await?.ok_or_else(foreign)
+        match self.find_own(caller, id).await? {
+            // It may have been opened a moment ago.
+            None if self.client.is_institution() && caller.lists(id) => {
+                let latest = Box::pin(self.client.latest_header()).await?.height;
+                Box::pin(self.find_institutions(id, latest)).await?.ok_or_else(foreign)
+            }
+            own => own.ok_or_else(foreign),
+        }
     }
 
     /// The first of `accounts` that is the caller's.

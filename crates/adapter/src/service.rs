@@ -118,7 +118,8 @@ impl Service {
         let certificate = certificate.transpose()?.map(Arc::new);
         let server = Server::bind(options.listen, certificate.clone())?;
         let pages = options.listen_http.map(|address| Server::bind(address, None)).transpose()?;
-        let (index, writer) = Index::open(&data, client.network_id(), options.member, config.keeping())?;
+        let owner = (options.member, client.network().institution.as_deref());
+        let (index, writer) = Index::open(&data, client.network_id(), owner, config.keeping())?;
         let adapter = Adapter {
             callers: Callers::load(&config)?,
             keys: KeySet::load(&config, &client.network().genesis, options.member)

@@ -36,6 +36,12 @@ pub const UNCREDITED_WINDOW_BYTES: u64 = 4 << 20;
 pub const READS_IN_FLIGHT_MAX: usize = 64;
 /// The header of a read whose client checks for itself that the chain stands, so that the validator need not.
 pub const CHECKS_FRESHNESS_HEADER: &str = "switchyard-checks-freshness";
+/// The header that names the institution for which a call is made, by a BIC.
+pub const INSTITUTION_HEADER: &str = "switchyard-institution";
+/// The most blocks in one [`RowsReply`].
+pub const REPLY_ROWS_BLOCKS_MAX: u64 = 64;
+/// How long a [`RowsRequest`] waits for its first block.
+pub const ROWS_WAIT: std::time::Duration = std::time::Duration::from_millis(500);
 /// The most handoffs in one reply.
 pub const REPLY_HANDOFFS_MAX: usize = 128;
 /// The most accounts in one read.

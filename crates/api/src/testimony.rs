@@ -1,12 +1,13 @@
 //! Answers that a validator signs, so that they count as its word and as nobody else's.
 
 use prost::Message;
+use prost::bytes::Bytes;
 use switchyard_crypto::{Context, Digest, HashDomain, PublicKey, Purpose, SecretKey, Signature};
 use tonic::{Request, Response, Status};
 
 use crate::question::Call;
 use crate::validator_server::Validator;
-use crate::{Question, Refusal, Testimony, WitnessRequest};
+use crate::{InstitutionQuestion, Question, Refusal, Testimony, WitnessRequest};
 
 const QUESTION: HashDomain = HashDomain::new("switchyard 1 question");
 const ANSWER: HashDomain = HashDomain::new("switchyard 1 answer");
@@ -23,16 +24,24 @@ pub struct Witness<'a> {
 }
 
 impl Witness<'_> {
-    /// Has `service` answer the call in `request`, and signs the answer or the refusal.
+    /// Has `service` answer the call in `request`, and signs the answer or the refusal. For an [`InstitutionQuestion`], it
+    /// must be the service of that institution.
     pub async fn testify(
         &self,
         service: &impl Validator,
         request: Request<WitnessRequest>,
     ) -> Result<Testimony, Status> {
         let (metadata, extensions, WitnessRequest { question, .. }) = request.into_parts();
-        let call = Question::decode(question.clone()).ok().and_then(|question| question.call);
+        let call = match Question::call_in(&question) {
+            Some(Call::ForInstitution(inner)) => Question::call_in(&inner.question),
+            call => call,
+        };
+        let unknown = || Status::invalid_argument("the question names no known call");
         let outer = Request::from_parts(metadata, extensions, ());
-        let answer = match call.ok_or_else(|| Status::invalid_argument("the question names no known call"))? {
+        let answer = match call.ok_or_else(unknown)? {
+            Call::ForInstitution(_) => return Err(unknown()),
+            Call::GetRows(call) => encoded(service.get_rows(outer.map(|()| call)).await),
+            Call::GetLine(call) => encoded(service.get_line(outer.map(|()| call)).await),
             Call::Submit(call) => encoded(service.submit(outer.map(|()| call)).await),
             Call::GetAccounts(call) => encoded(service.get_accounts(outer.map(|()| call)).await),
             Call::GetBlock(call) => encoded(service.get_block(outer.map(|()| call)).await),
@@ -67,6 +76,22 @@ impl Witness<'_> {
         };
         let signature = self.key.sign(&context(self.network), &unsigned.message(&question));
         Ok(Testimony { signature: signature.0.to_vec().into(), ..unsigned })
+    }
+}
+
+impl Question {
+    /// That of an encoded one.
+    pub fn call_in(question: &Bytes) -> Option<Call> {
+        Self::decode(question.clone()).ok()?.call
+    }
+}
+
+impl Call {
+    /// The same, as the witness would answer it to this `institution`.
+    #[must_use]
+    pub fn for_institution(self, institution: &str) -> Self {
+        let question = Question { challenge: Bytes::new(), call: Some(self) }.encode_to_vec().into();
+        Self::ForInstitution(InstitutionQuestion { institution: institution.into(), question })
     }
 }
 

@@ -11,11 +11,14 @@ const ACCOUNTS_READ_QUICKLY_MAX: usize = 100_000;
 
 impl NetOptions {
     pub fn of_folder(net: std::path::PathBuf) -> Self {
-        Self { net, validator: None, observer: Vec::new(), timeout: Options::default().timeout }
+        Self { net, validator: None, observer: Vec::new(), as_institution: None, timeout: Options::default().timeout }
     }
 
     pub fn network(&self) -> Result<Network, Failure> {
-        let network = Network::load(&self.net)?;
+        let mut network = Network::load(&self.net)?;
+        if let Some(bic) = &self.as_institution {
+            network = network.for_institution(bic);
+        }
         Ok(if self.observer.is_empty() { network } else { network.through(&self.observer) })
     }
 

@@ -23,6 +23,9 @@ pub struct NetOptions {
     /// Send every read through this observer, and only payments to validators. Repeat it to fail over
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "validator")]
     pub observer: Vec<String>,
+    /// Act for the institution with this BIC, and see only its accounts and lines. A certificate from its record needs this
+    #[arg(long, value_name = "BIC", env = "SWITCHYARD_INSTITUTION")]
+    pub as_institution: Option<String>,
     /// How long to wait for an answer
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     pub timeout: Duration,

@@ -69,6 +69,7 @@ impl Client {
         height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
+        let proofs = self.within_reach(proofs);
         if height.is_none() && proofs == Proofs::Checked && accounts.len() <= READ_PROOFS_MAX {
             return self.latest_accounts(accounts).await;
         }
@@ -85,6 +86,11 @@ impl Client {
                 return all;
             }
         }
+    }
+
+    /// An account's proof shows its neighbours, so an institution gets none.
+    fn within_reach(&self, proofs: Proofs) -> Proofs {
+        if proofs == Proofs::Checked && self.is_institution() { Proofs::Witnessed } else { proofs }
     }
 
     /// A clone for a read of so many accounts.
@@ -167,6 +173,7 @@ impl Client {
                     Proofs::Skipped => Proofs::Witnessed,
                     wanted => wanted,
                 };
+                let proofs = self.within_reach(proofs);
                 let (client, link, ids, latest) =
                     (client.clone(), client.link(source).clone(), ids.clone(), latest.clone());
                 async move {

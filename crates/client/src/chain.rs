@@ -57,6 +57,8 @@ pub(crate) struct Chain {
     pub directory: Directory,
     /// The last that was proved. It only spares fetching the pages that have not changed.
     pub registry: RwLock<Arc<Registry>>,
+    /// As in [`Network`].
+    pub institution: Option<String>,
     /// The checkpoint, or else the genesis.
     root: EpochChain,
     /// The genesis, if there is a checkpoint.
@@ -83,6 +85,7 @@ impl Chain {
             seats: directory.members(&root).into(),
             directory,
             registry: RwLock::default(),
+            institution: network.institution.clone(),
             root,
             below_root: network.checkpoint.as_ref().map(|_| EpochChain::new(&network.genesis)),
             recent: RwLock::default(),

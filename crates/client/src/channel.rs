@@ -9,11 +9,14 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use switchyard_api::{REPLY_HANDOFFS_MAX, ValidatorClient};
 use switchyard_types::limits::VALIDATORS_MAX;
-use switchyard_types::{Committee, ValidatorId};
+use switchyard_types::{BankNames, Committee, SubmissionError, ValidatorId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
 use tower::{BoxError, ServiceExt, service_fn};
 
@@ -39,13 +42,27 @@ const SHORT_REPLY_BYTES_MAX: usize = 6 << 20;
 /// Two keys, a seal and a rejoin in each.
 const HANDOFF_PAGE_BYTES_PER_VALIDATOR: usize = REPLY_HANDOFFS_MAX * 192;
 
-pub(crate) type Api = ValidatorClient<Channel>;
+pub(crate) type Api = ValidatorClient<InterceptedService<Channel, NamesInstitution>>;
+
+/// Adds the header that names the client's institution, if it has one.
+#[derive(Clone)]
+pub struct NamesInstitution(Option<AsciiMetadataValue>);
+
+impl Interceptor for NamesInstitution {
+    fn call(&mut self, mut request: tonic::Request<()>) -> tonic::Result<tonic::Request<()>> {
+        if let Some(bic) = &self.0 {
+            request.metadata_mut().insert(switchyard_api::INSTITUTION_HEADER, bic.clone());
+        }
+        Ok(request)
+    }
+}
 
 /// One for each validator and observer.
 pub(crate) struct Channels {
     pub chain: Arc<Chain>,
     observers: BTreeMap<ValidatorId, String>,
     tls: Option<Arc<Tls>>,
+    institution: NamesInstitution,
     pub runtime: Handle,
     opened: Box<[OnceLock<Box<Opened>>]>,
 }
@@ -72,7 +89,11 @@ impl Channels {
         }
         let observers = network.observer_numbers().zip(network.observers.clone()).collect();
         let opened = (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect();
-        Ok(Self { chain, observers, tls, runtime: Handle::current(), opened }.into())
+        let is_bic = |bic: &&String| BankNames { bics: vec![bic.to_string()], clearing_ids: Vec::new() }.flaw().is_none();
+        let no_bic = SubmissionError::Inconsistent { reason: "an institution's BIC has 8 or 11 capital letters and digits" };
+        let header = |bic| Some(bic).filter(is_bic).and_then(|its| its.parse().ok()).ok_or(no_bic);
+        let institution = NamesInstitution(network.institution.as_ref().map(header).transpose()?);
+        Ok(Self { chain, observers, tls, institution, runtime: Handle::current(), opened }.into())
     }
 
     pub fn committee(&self) -> Committee {
@@ -119,7 +140,7 @@ impl Channels {
             .connect_with_connector_lazy(service_fn(move |_| dialler.clone().connect()));
         let reply_bytes_max =
             SHORT_REPLY_BYTES_MAX.max(HANDOFF_PAGE_BYTES_PER_VALIDATOR * self.chain.directory.numbers());
-        (ValidatorClient::new(channel).max_decoding_message_size(reply_bytes_max), line)
+        (ValidatorClient::with_interceptor(channel, self.institution.clone()).max_decoding_message_size(reply_bytes_max), line)
     }
 }
 

@@ -94,6 +94,8 @@ pub(crate) struct Shared {
     pub latest: LatestReads,
     pub statuses: StatusReads,
     pub names: NameReads,
+    /// See [`Client::opened`].
+    pub opened: Mutex<Option<(Generation, crate::institution::Opened)>>,
     pub names_for_payments: NameReads,
     pub made: tokio::time::Instant,
     pub unsent: Unsent,
@@ -157,6 +159,7 @@ impl Client {
             latest: LatestReads::default(),
             statuses: StatusReads::default(),
             names: NameReads::default(),
+            opened: Mutex::default(),
             names_for_payments: NameReads::default(),
             made: tokio::time::Instant::now(),
             unsent: Unsent::default(),

@@ -30,10 +30,10 @@ impl Client {
         let at_founding = &Vec::from_iter(founding.is_empty().then(String::new));
         let ask_codes = |client, link, floor| {
             let at_founding = at_founding.clone();
-            ask(client, link, floor).map_ok(|answer| match answer {
-                Backing::Proof(all) => {
-                    Backing::Proof(all.into_iter().map(|currency| currency.code).collect())
-                }
+            let (codes, is_institution) = (|all: Vec<Currency>| all.into_iter().map(|its| its.code).collect(), self.is_institution());
+            ask(client, link, floor).map_ok(move |answer| match answer {
+                Backing::Proof(all) => Backing::Proof(codes(all)),
+                Backing::Word(all) if is_institution => Backing::Word(codes(all)),
                 Backing::Word(_) => Backing::Proof(at_founding),
             })
         };
@@ -107,6 +107,7 @@ async fn ask(client: Client, link: Arc<Link>, floor: Height) -> Result<Backing<V
     let proof: CurrenciesProof = decode(&reply.proof)?;
     Ok(match header.height {
         Height(0) => Backing::Word(proof.currencies),
+        _ if client.is_institution() => Backing::Word(proof.currencies),
         _ => Backing::Proof(proof.check(&header)?.to_vec()),
     })
 }

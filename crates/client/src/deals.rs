@@ -36,10 +36,14 @@ impl DealStatus {
 impl Client {
     /// A new deal among `parties`, in any order. It sends nothing, but checks that their accounts exist, and that their
     /// amounts add up to zero in each currency. Store it before anyone joins: a second call makes another deal.
+    /// An institution cannot read the other accounts, so only its join shows such a mistake.
     pub async fn make_deal(&self, mut parties: Vec<Party>, until: Timestamp) -> Result<Deal, Error> {
         parties.sort_by_key(|party| party.account);
         let deal = Deal { nonce: rand::random(), until, parties };
         require_form(&deal)?;
+        if self.is_institution() {
+            return Ok(deal);
+        }
         let mut sums = [0; 1 << u8::BITS];
         for (party, currency) in deal.parties.iter().zip(self.deal_currencies(&deal).await?) {
             sums[usize::from(currency.0)] += party.net;
@@ -292,9 +296,9 @@ async fn ask(
     let id = deal.id();
     let shares = deal.parties.iter().map(|party| share_id(id, party.account));
     let ids: Vec<_> = std::iter::once(id).chain(shares).collect();
-    Ok(match judge(&deal, &records::ask(&client, &link, &ids, floor).await?)? {
-        Backing::Proof(status) => Backing::Proof((status, true)),
-        Backing::Word(status) => Backing::Word((status, false)),
+    Ok(match judge(&deal, &records::ask(&client, &link, (&ids, Some(&deal)), floor).await?)? {
+        Backing::Proof(status) if !client.is_institution() => Backing::Proof((status, true)),
+        Backing::Proof(status) | Backing::Word(status) => Backing::Word((status, false)),
     })
 }
 

@@ -69,6 +69,14 @@ impl Client {
         self.standing(None, ask).await
     }
 
+    /// Fails as [`Self::block`] does, unless some source serves that block, or an institution's rows of it.
+    pub async fn require_block(&self, height: Height) -> Result<(), Error> {
+        match self.is_institution() {
+            true => self.rows_at(height).await.map(drop),
+            false => self.block(height).await.map(drop),
+        }
+    }
+
     /// A block's header with its proof, which block 0 does not need. A validator whose history begins with a snapshot
     /// has these for the snapshot's block, but not the block itself.
     pub async fn header(&self, height: Height) -> Result<(Header, Option<Arc<Verified<Finality>>>), Error> {
@@ -199,8 +207,12 @@ async fn first_from(link: Arc<Link>, time: Timestamp) -> Result<Header, Setback>
     let mut api = link.api.clone();
     let plain = api.get_height_at(checked_by_client(request));
     let height = Height(link.or_carried(plain, Call::GetHeightAt(request)).await?.height);
-    if height == Height(0) || block(&link, height).await?.block.header.time < time {
-        let first = block(&link, height.next()).await?.block.header;
+    let header = async |height| match link.chain.institution {
+        Some(_) => Ok(link.chain.prove_at(height, &link.offered_finality(height).await?, &link.api).await?.header().clone()),
+        None => block(&link, height).await.map(|its| its.block.header),
+    };
+    if height == Height(0) || header(height).await?.time < time {
+        let first = header(height.next()).await?;
         if first.time >= time {
             return Ok(first);
         }

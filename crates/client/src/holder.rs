@@ -19,6 +19,13 @@ pub enum Holder {
     Account(AccountId),
 }
 
+impl Holder {
+    /// For an account of the client's institution, all of which are at one member.
+    pub(crate) fn may_have(self, account: AccountId) -> bool {
+        !matches!(self, Self::Account(own) if own != account)
+    }
+}
+
 impl Client {
     /// Fails unless there is such a member, and the genesis gives it the right founding accounts.
     pub(crate) async fn confirm_member(&self, member: ValidatorId) -> Result<(), Error> {
@@ -37,6 +44,10 @@ impl Client {
             Holder::Account(account) => return Ok(vec![account]),
             Holder::Member(member) => member,
         };
+        if self.is_institution() {
+            let detail = "an institution cannot list a member's accounts, so give one of its own".into();
+            return Err(Error::Refused { cause: Cause::Unauthorised, detail });
+        }
         self.confirm_member(member).await?;
         let genesis = &self.network().genesis;
         let known = if genesis.member_of(AccountId(0)).is_some() { genesis.account_count() } else { 0 };

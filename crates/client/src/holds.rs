@@ -111,13 +111,13 @@ impl Client {
         id: HoldId,
         wants_labels: bool,
     ) -> Result<(Option<Hold>, bool, Option<HoldLabels>), Error> {
-        let ask = |client, link: std::sync::Arc<_>, floor| async move {
+        let ask = |client: Self, link: std::sync::Arc<_>, floor| async move {
             let ids = &[id, labels_id(id)][..=usize::from(wants_labels)];
-            let found = records::ask(&client, &link, ids, floor).await?;
-            Ok(if found.proved[0].is_some() {
+            let found = records::ask(&client, &link, (ids, None), floor).await?;
+            Ok(if found.proved[0].is_some() && !client.is_institution() {
                 Backing::Proof((found.proved[0].and_then(Hold::of), true, found.labels))
             } else {
-                Backing::Word((found.end.and_then(Hold::of), false, None))
+                Backing::Word((found.proved[0].or(found.end).and_then(Hold::of), false, found.labels))
             })
         };
         self.latest_or_agreed(ask).await

@@ -82,6 +82,21 @@ impl Client {
         }
     }
 
+    /// As [`Self::recent_account`], but it also takes the word that there is no such account, if that speaks of block `floor`
+    /// or a later one. To an institution, that is so of every account but its own.
+    pub async fn recent_account_if_any(&self, id: AccountId, floor: Height) -> Result<(Height, Option<Account>), Error> {
+        let ask = |client, ids| request_word(client, ids, true);
+        let word = self.shared.latest.recent.join(self, self.preferred_for(&[id]), &[id], ask).await?;
+        if word.account(id).is_some() || word.height >= floor.max(Height(1)) {
+            return Ok((word.height, word.account(id)));
+        }
+        let height = self.latest_header().await?.height;
+        match Box::pin(self.account(id, Some(height))).await {
+            Err(error) if error.is_refusal(Cause::NotFound) => Ok((height, None)),
+            read => Ok((height, Some(read?.1))),
+        }
+    }
+
     /// A caller that skips proofs trusts the validator that it has chosen or that holds the account, and its own observers.
     pub(crate) fn takes_word_of(&self, source: ValidatorId, prefer: Option<ValidatorId>) -> bool {
         self.takes_any_word || self.only.or(prefer) == Some(source) || self.is_observer(source)
@@ -95,6 +110,9 @@ impl Client {
     /// Concurrent calls for a few accounts each share their requests.
     pub async fn latest_accounts(&self, ids: &[AccountId]) -> Result<Accounts, Error> {
         // The rare paths are boxed, so that each of many thousand waiting calls stays small.
+        if self.is_institution() {
+            return Box::pin(self.accounts(ids, None, Proofs::Witnessed)).await;
+        }
         let (reads, prefer) = (&self.shared.latest.proved, self.preferred_for(ids));
         let latest = match self.is_bulk || ids.len() >= BULK_ACCOUNTS_MIN {
             true => {
@@ -128,6 +146,10 @@ async fn request_word(client: Client, ids: Vec<AccountId>, may_lag: bool) -> Res
         let (client, ids) = (client.clone(), ids.clone());
         async move {
             if !client.takes_word_of(link.validator, prefer) {
+                if client.is_institution() {
+                    // The caller asks witnesses.
+                    return Ok(Claimed { height: Height(0), accounts: vec![None; ids.len()], ids });
+                }
                 let Latest { header, ids, accounts } = Box::pin(ask(client, link, ids, floor)).await?;
                 let accounts = accounts.unwrap_or_else(|| vec![None; ids.len()]);
                 return Ok(Claimed { height: header.height, ids, accounts });

@@ -51,6 +51,7 @@ mod health;
 mod history;
 mod holder;
 mod holds;
+mod institution;
 mod job;
 pub mod key_file;
 mod keys;
@@ -110,6 +111,7 @@ pub use genesis_file::{parse_genesis, read_genesis, write_genesis};
 pub use history::FinalBlock;
 pub use holder::Holder;
 pub use holds::{Hold, HoldAnswer, Placed};
+pub use institution::LineProof;
 pub use job::{
     Job, LineResult, NameFamily, NamePart, Payment, RefusedLine, Results, Run, Verdict, claim_label,
     is_claim, refused_label,

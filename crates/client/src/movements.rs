@@ -142,6 +142,9 @@ impl Client {
         span: RangeInclusive<Height>,
         mut each: impl FnMut(Movement),
     ) -> Result<(), Error> {
+        if self.is_institution() {
+            return Box::pin(self.own_movements(holder, span, each)).await;
+        }
         let mut pages = Pages::new(self, holder, span);
         while let Some((_, entries)) = pages.next().await? {
             entries.iter().flat_map(|one| Movement::all_in(one.entry(), one.header())).for_each(&mut each);

@@ -80,6 +80,8 @@ pub struct Network {
     pub roster: Option<PathBuf>,
     /// The validator that is reached at its listed address, whatever it has posted.
     pub local: Option<ValidatorId>,
+    /// The BIC of the institution for which the client acts. See [`Self::for_institution`].
+    pub institution: Option<String>,
 }
 
 impl Network {
@@ -100,6 +102,7 @@ impl Network {
             checkpoint: None,
             roster: None,
             local: None,
+            institution: None,
         }
     }
 
@@ -111,6 +114,15 @@ impl Network {
             reads_from_validators: false,
             ..self
         }
+    }
+
+    /// For a client that sees only what the institution with this `bic` may, which is all that its certificate allows.
+    ///
+    /// Any account but its own is then missing, and witnesses stand in for the proofs of accounts, holds and currencies. A feed
+    /// or a statement has only the institution's rows. Calls that read whole blocks are refused.
+    #[must_use]
+    pub fn for_institution(self, bic: &str) -> Self {
+        Self { institution: Some(if bic.len() == 8 { full_bic(bic) } else { bic.into() }), ..self }
     }
 
     pub fn load(folder: &Path) -> Result<Self, FileError> {

@@ -72,11 +72,12 @@ impl Client {
             let answer = ask(link.api.clone());
             async move { Ok((link.validator, answer.await?)) }
         };
-        // A read starts at the observer that stands in for the validator which it prefers.
-        let stood_in_for = |first| {
-            self.observers().position(|one| one == first).map_or(first, |nth| ValidatorId(nth as u16))
-        };
-        self.read(first.map(stood_in_for), ask).await
+        self.read(first.map(|its| self.stood_in_for(its)), ask).await
+    }
+
+    /// What a read must prefer to start at `source`. It starts at the observer that stands in for the validator which it prefers.
+    pub(crate) fn stood_in_for(&self, source: ValidatorId) -> ValidatorId {
+        self.observers().position(|one| one == source).map_or(source, |nth| ValidatorId(nth as u16))
     }
 
     /// Adds the epochs and the recoveries that a validator or an observer can prove to [`Self::epochs`].

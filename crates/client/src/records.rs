@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::latest::Challenge;
 use crate::link::Link;
 use crate::setback::{Setback, decode};
-use crate::{Cause, Client, Confirmation, Error, FinalBlock, history};
+use crate::{Cause, Client, Confirmation, Error, FinalBlock, LineProof, history};
 
 /// The result is known already, so a frozen validator that may hold what the others have pruned gets only a moment.
 const RECEIPT_WAIT: Duration = Duration::from_secs(3);
@@ -88,23 +88,28 @@ pub(crate) struct Records {
     pub labels: Option<HoldLabels>,
 }
 
-/// The second of the `ids` may be the first one's [`labels_id`].
+/// The second of the `ids` may be the first one's [`labels_id`]. An institution must give the `deal` that they are of, and gets
+/// only the validator's word.
 pub(crate) async fn ask(
     client: &Client,
     link: &Link,
-    ids: &[Digest],
+    (ids, deal): (&[Digest], Option<&Deal>),
     floor: Height,
 ) -> Result<Records, Setback> {
     let challenge = Challenge::new();
-    let request = HoldsRequest { ids: ids.iter().flat_map(|id| id.0).collect(), nonce: challenge.nonce() };
-    let HoldsReply { block, proofs, end } =
+    let deal = deal.filter(|_| client.is_institution()).map(|its| encode(its).into()).unwrap_or_default();
+    let request = HoldsRequest { ids: ids.iter().flat_map(|id| id.0).collect(), nonce: challenge.nonce(), deal };
+    let HoldsReply { block, proofs, end, records, labels } =
         link.signed_if_possible(link.api.clone().get_holds(request.clone()), Call::GetHolds(request)).await?;
-    if proofs.len() != ids.len() {
+    if if client.is_institution() { &records } else { &proofs }.len() != ids.len() {
         return Err(Setback::lie("it answers another question"));
     }
     let header = challenge.check(client, link, &block.unwrap_or_default(), floor).await?;
-    let decoded = |proof: &bytes::Bytes| (!proof.is_empty()).then(|| decode::<HoldProof>(proof)).transpose();
-    let mut proofs = proofs.iter().map(decoded).collect::<Result<Vec<_>, Setback>>()?;
+    if client.is_institution() {
+        let proved = records.iter().map(|its| unless_empty(its)).collect::<Result<_, _>>()?;
+        return Ok(Records { time: header.time, proved, end: unless_empty(&end)?, labels: unless_empty(&labels)? });
+    }
+    let mut proofs = proofs.iter().map(|its| unless_empty::<HoldProof>(its)).collect::<Result<Vec<_>, Setback>>()?;
     let of_labels = (ids.get(1) == Some(&labels_id(ids[0]))).then(|| proofs[1].take());
     let check =
         |(id, proof): (_, &Option<HoldProof>)| proof.as_ref().map(|its| its.check(id, &header)).transpose();
@@ -116,8 +121,11 @@ pub(crate) async fn ask(
         Some((LabelTail::BLANK, _)) => Some(HoldLabels::BLANK),
         _ => None,
     };
-    let end = (!end.is_empty()).then(|| decode(&end)).transpose()?;
-    Ok(Records { time: header.time, proved, end, labels })
+    Ok(Records { time: header.time, proved, end: unless_empty(&end)?, labels })
+}
+
+fn unless_empty<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<Option<T>, Setback> {
+    (!bytes.is_empty()).then(|| decode(bytes)).transpose()
 }
 
 impl Client {
@@ -156,6 +164,14 @@ impl Client {
         id: Digest,
         wanted: impl Fn(LineRef, Outcome) -> bool + Copy + Send + Sync + 'static,
     ) -> Result<Option<ProvedLine>, Error> {
+        if self.is_institution() {
+            let (header, rows) = self.rows_at(height).await?;
+            let is_it = |its: &&InstitutionRow| {
+                its.hold(&header) == Some(id) && its.outcome.is_success() && wanted(its.line.as_ref(), its.outcome)
+            };
+            let Some(row) = rows.iter().find(is_it) else { return Ok(None) };
+            return self.line_at(height, row.index).await;
+        }
         let position_in = move |entry: &Entry| {
             let content = &entry.submission.content;
             content.lines().zip(&entry.outcomes).zip(content.record_ids()).position(
@@ -167,8 +183,12 @@ impl Client {
         self.find_line(height, position_in).await
     }
 
-    /// The line that has this `index` in the block at `height`, if there is one.
+    /// The line that has this `index` in the block at `height`, if there is one. An institution gets only its own
+    /// rows, and needs [`Self::line_proof`] for one of another's several lines.
     pub async fn line_at(&self, height: Height, index: u32) -> Result<Option<ProvedLine>, Error> {
+        if self.is_institution() {
+            return self.row_proof(height, index).await?.map(LineProof::whole).transpose();
+        }
         let position_in = move |entry: &Entry| {
             Some(index.checked_sub(entry.index)? as usize)
                 .filter(|position| *position < entry.submission.content.lines().count())

@@ -50,6 +50,20 @@ impl Row {
         of_order.into_iter().chain(naming.flat_map(move |movement| movement.rows(is_own)))
     }
 
+    /// Those that an institution's `row` in the block of `header` makes for its accounts that are `wanted`.
+    pub(crate) fn of_institution(
+        row: &InstitutionRow,
+        header: &Header,
+        wanted: impl Fn(AccountId) -> bool,
+    ) -> Vec<Self> {
+        let Some(notice) = row.notice() else {
+            return Movement::of(row, header).rows(|its| wanted(its) && row.accounts.contains(&its)).collect();
+        };
+        let (&Header { height, time, .. }, &InstitutionRow { index, id, outcome, .. }) = (header, row);
+        let (line, order) = (row.line.clone(), Some(notice.operation));
+        Vec::from_iter(notice.effect(wanted).map(|effect| Self { height, time, index, id, line, outcome, hold: None, effect, order }))
+    }
+
     /// Those that a statement shows for a block of this `version`. The statements of past periods must not change, so before
     /// version 4 a notice or a refusal is shown only as the sole row of its line.
     pub fn stated_in<'a>(
@@ -69,6 +83,12 @@ impl Row {
 }
 
 impl<'a> Movement<'a> {
+    /// `header` is that of the row's block.
+    pub fn of(row: &'a InstitutionRow, header: &'a Header) -> Self {
+        let &InstitutionRow { index, id, outcome, .. } = row;
+        Self { header, index, id, line: row.line.as_ref(), outcome, hold: row.hold(header) }
+    }
+
     pub fn all_in(entry: &'a Entry, header: &'a Header) -> impl Iterator<Item = Self> {
         let (content, id) = (&entry.submission.content, entry.submission.content.id);
         let places = content.lines().zip(&entry.outcomes).zip(entry.index..).zip(content.record_ids());

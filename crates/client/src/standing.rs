@@ -179,7 +179,15 @@ async fn request_proof(client: Client, prefer: Option<ValidatorId>) -> Result<Pr
 
 async fn check_proof(link: Arc<Link>) -> Result<Proved, Setback> {
     let asked_at = Instant::now();
-    let (nonce, proof, epoch) = fetch_proof(&link.api).await?;
+    check_fetched(&link, asked_at, fetch_proof(&link.api).await?).await
+}
+
+/// Its nonce was picked no sooner than it was `asked_at`.
+pub(crate) async fn check_fetched(
+    link: &Link,
+    asked_at: Instant,
+    (nonce, proof, epoch): (Nonce, FreshnessProof, EpochNumber),
+) -> Result<Proved, Setback> {
     link.chain.require_generation(proof.attestations.generation, epoch, &link.api).await?;
     let era = link.chain.check_in_era(epoch, |epochs| proof.check_standing(&nonce, epochs))?;
     Ok(Proved::new(asked_at, era, link.validator))

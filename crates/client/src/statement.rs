@@ -8,7 +8,7 @@ use switchyard_types::*;
 
 use crate::movements::{Pages, recovered};
 use crate::standing::Asking;
-use crate::{Client, Error, Holder, Proofs, Row, now};
+use crate::{Cause, Client, Error, Feed, Holder, Proofs, Row, now};
 
 /// After a page that too few hold, so many blocks are read whole before a page is tried again.
 const WHOLE_BLOCKS: u32 = 500;
@@ -20,9 +20,14 @@ pub struct HolderStatement {
     /// Of the rows so far, for each currency in which the holder has an account.
     pub turnover: BTreeMap<CurrencyId, Turnover>,
     /// None if the caller enters the rows.
-    source: Option<(Client, Asking, Pages)>,
+    source: Option<(Client, Asking, Source)>,
     whole_blocks_left: u32,
     books: HashMap<AccountId, Book>,
+}
+
+enum Source {
+    Pages(Box<Pages>),
+    Institution(Box<Feed>),
 }
 
 /// The holder's money after the last block before a moment.
@@ -126,7 +131,7 @@ impl Client {
         let asking = self.asking();
         let start = async {
             let first = self.height_before(since, &newest).await?;
-            Ok((first, self.account_count(first).await?))
+            Ok((first, self.existing_count(holder, first).await?))
         };
         let end = async {
             let last = self.height_before(until, &newest).await?;
@@ -141,8 +146,24 @@ impl Client {
             self.currency_codes(at_end.iter().map(|end| end.currency).max().unwrap_or_default()).await?;
         let opening = Holdings { time: since, height: first, accounts: at_start };
         let closing = Holdings { time: until, height: last, accounts: at_end };
-        let source = Some((self.clone(), asking, Pages::new(self, holder, first.next()..=last)));
+        let source = match self.is_institution() {
+            true => Source::Institution(self.feed(holder, first.next(), Some(last), Some(self.bookmark(first).await?)).await?.into()),
+            false => Source::Pages(Pages::new(self, holder, first.next()..=last).into()),
+        };
+        let source = Some((self.clone(), asking, source));
         Ok(HolderStatement { source, ..HolderStatement::between(&accounts, opening, closing, &codes) })
+    }
+
+    /// The holder's accounts below this number exist at `height`. An institution cannot count the others.
+    async fn existing_count(&self, holder: Holder, height: Height) -> Result<u32, Error> {
+        match holder {
+            Holder::Account(account) if self.is_institution() => match self.account(account, Some(height)).await {
+                Err(error) if error.is_refusal(Cause::NotFound) => Ok(0),
+                read => read.map(|_| ACCOUNTS_MAX),
+            },
+            _ if self.is_institution() => Ok(0),
+            _ => self.account_count(height).await,
+        }
     }
 
     /// The period's end, and a header after which no block can fall within the period.
@@ -227,13 +248,19 @@ impl HolderStatement {
     /// The next rows, which may be none. At the end it fails unless the rows have taken every account to its closing balance
     /// and held amount. Cancelling a call loses nothing.
     pub async fn next(&mut self) -> Result<Option<Vec<StatementRow>>, Error> {
-        let Some((client, asking, pages)) = &mut self.source else {
+        let Some((client, asking, source)) = &mut self.source else {
             return self.require_balanced().map(|()| None);
         };
         let is_own = |account| self.books.contains_key(&account);
         let version_of =
             |header: &Header| client.shared.chain.version_at(&client.network().genesis, header.height);
         let rows: Option<Vec<_>> = loop {
+            let pages = match source {
+                Source::Pages(pages) => pages,
+                Source::Institution(feed) => {
+                    break feed.next().await?.map(|run| run.into_iter().flat_map(|its| its.rows).collect());
+                }
+            };
             if self.whole_blocks_left > 0 {
                 let block = pages.next_whole().await?;
                 self.whole_blocks_left -= 1;

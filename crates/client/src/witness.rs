@@ -126,6 +126,10 @@ impl Link {
         self.require_validator()?;
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
         let submits = matches!(call, Call::Submit(_));
+        let call = match &self.chain.institution {
+            Some(bic) => call.for_institution(bic),
+            None => call,
+        };
         let question = Bytes::from(Question { challenge, call: Some(call) }.encode_to_vec());
         let (testimony, ref way) = self.put(question.clone(), submits).await?;
         self.check_identity(testimony.validator)?;

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use switchyard_engine::budget::Budget;
-use switchyard_gateway::Tls;
+use switchyard_gateway::{InstitutionClients, Tls};
 use switchyard_replica::{AnyLedger, History, Reader};
-use switchyard_types::{Genesis, NetworkId, Roster, ValidatorId, ValidatorSet};
+use switchyard_types::{Genesis, NetworkId, Registry, Roster, ValidatorId, ValidatorSet};
 use tokio::sync::watch;
 
 use crate::descriptors::Connections;
@@ -39,9 +39,34 @@ struct Sources {
     tls: Option<TlsFiles>,
     roster: Arc<Roster>,
     suspended: ValidatorSet,
+    institutions: Arc<InstitutionClients>,
+    /// An observer admits only the institutions of these.
+    sponsors: Option<Vec<ValidatorId>>,
     ledger: Weak<RwLock<AnyLedger>>,
     chain: Option<(NetworkId, History)>,
     withdrawals: Withdrawals,
+}
+
+impl Sources {
+    fn parse(&self, files: &TlsFiles) -> Result<Tls, NodeError> {
+        files.parse(&self.roster, self.suspended, &self.institutions)
+    }
+
+    /// A loss may have undone a withdrawal or a change of sponsor, so an institution waits for its sponsor and the overseer.
+    fn admitted(&self, registry: &Registry, roster: &Roster, suspended: ValidatorSet) -> InstitutionClients {
+        let is_served = |sponsor: ValidatorId| {
+            self.sponsors.as_ref().is_none_or(|own| own.iter().any(|its| *its == sponsor || Some(*its) == roster.keeper(sponsor)))
+        };
+        let mut clients = InstitutionClients::new();
+        for (_, record) in registry.institutions().filter(|_| registry.oversight().awaited().is_none()) {
+            if is_served(record.sponsor) && !suspended.contains(record.sponsor) {
+                for certificate in &record.client_certificates {
+                    clients.entry(certificate.0).or_default().extend(record.names.bics.clone());
+                }
+            }
+        }
+        clients
+    }
 }
 
 /// Each part is taken by itself, so that trouble with one never keeps a withdrawn client in.
@@ -59,7 +84,7 @@ impl Live {
             ..Sources::default()
         };
         let tls =
-            sources.tls.as_ref().map(|files| files.parse(&sources.roster, sources.suspended)).transpose()?;
+            sources.tls.as_ref().map(|files| sources.parse(files)).transpose()?;
         let [peers, listed_peers] = [(); 2].map(|()| watch::Sender::new(config.peers.clone()));
         Ok(Self {
             peers,
@@ -77,6 +102,13 @@ impl Live {
         self.take_roster();
     }
 
+    /// For an observer, which takes no member's record from the ledger, but admits the institutions of these `sponsors`.
+    pub fn follow_institutions(&self, sponsors: &[ValidatorId], reader: &Reader) {
+        self.sources.lock().sponsors = Some(sponsors.to_vec());
+        self.sources.lock().ledger = Arc::downgrade(reader.ledger());
+        self.take_roster();
+    }
+
     /// Dials the addresses in a peer's `roster`, for want of one of its own. It admits no client on that word.
     pub fn take_directions(&self, roster: &Roster) {
         let sources = self.sources.lock();
@@ -90,9 +122,12 @@ impl Live {
         let sources = &mut *self.sources.lock();
         let read = |ledger: Arc<RwLock<AnyLedger>>| {
             let ledger = ledger.try_read_for(INTERVAL / 5)?;
-            ledger.live().ok().map(|its| (its.roster(), its.certified().suspended()))
+            ledger.live().ok().map(|its| (its.roster(), its.registry(), its.certified().suspended()))
         };
-        let Some((roster, suspended)) = sources.ledger.upgrade().and_then(read) else { return };
+        let Some((roster, registry, suspended)) = sources.ledger.upgrade().and_then(read) else { return };
+        let institutions = sources.admitted(&registry, &roster, suspended);
+        let mut has_changed = institutions != *sources.institutions;
+        sources.institutions = institutions.into();
         let roster = sources.chain.as_ref().map(|(network, history)| {
             let reach = Reach {
                 network: *network,
@@ -102,18 +137,16 @@ impl Live {
             };
             sources.withdrawals.heed(roster, reach, |blocks| posts_in(history, blocks))
         });
-        let Some(roster) = roster.filter(|its| (its, suspended) != (&sources.roster, sources.suspended))
-        else {
-            return;
-        };
-        tracing::info!(records = roster.contacts.len(), "took the members' records from the chain");
-        self.send_peers(&roster);
-        if let Some((live, Ok(tls))) =
-            self.tls.as_ref().zip(sources.tls.as_ref().map(|files| files.parse(&roster, suspended)))
+        if let Some(roster) = roster.filter(|its| (its, suspended) != (&sources.roster, sources.suspended)) {
+            tracing::info!(records = roster.contacts.len(), "took the members' records from the chain");
+            self.send_peers(&roster);
+            (sources.roster, sources.suspended, has_changed) = (roster, suspended, true);
+        }
+        if let Some((live, files)) = self.tls.as_ref().zip(sources.tls.as_ref()).filter(|_| has_changed)
+            && let Ok(tls) = sources.parse(files)
         {
             live.send_replace(tls);
         }
-        (sources.roster, sources.suspended) = (roster, suspended);
     }
 
     /// A validator dials from its own listed address, so it can post the next one before it moves.
@@ -206,7 +239,7 @@ impl Live {
         if let Some((live, mut files)) = self.tls.as_ref().zip(sources.tls.clone()) {
             files.0[place] = pair;
             live.send_replace(
-                files.parse(&sources.roster, sources.suspended).map_err(|error| error.to_string())?,
+                sources.parse(&files).map_err(|error| error.to_string())?,
             );
             sources.tls = Some(files);
         }

@@ -16,6 +16,8 @@ pub enum Role {
     Writer,
     /// Only the record of a suspended member admits it. It may give orders, and see no accounts.
     Restricted,
+    /// Only institutions' records admit it. It acts for one of them, and sees what that one may.
+    Institution,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,6 +33,8 @@ pub struct Clients {
     pub readers: TrustList,
     /// The certificates that suspended members have posted.
     pub restricted: TrustList,
+    /// Those in institutions' records. Anybody may list another's there, so every other listing prevails.
+    pub institutions: TrustList,
 }
 
 impl Clients {
@@ -56,6 +60,9 @@ impl Clients {
                 if role == Role::Writer && self.restricted.has_posted(own) =>
             {
                 (Role::Restricted, self.restricted.check(&claim)?)
+            }
+            Err(CertificateError::UnknownIssuer) if role == Role::Writer && self.institutions.has_posted(own) => {
+                (Role::Institution, self.institutions.check(&claim)?)
             }
             validity => (role, validity?),
         };

@@ -61,9 +61,17 @@ pub struct OrderNotice {
 }
 
 impl Entry {
-    /// Refused orders have none. Nor have the kinds from before version 3, since the statements of past periods must not change.
     pub fn notice(&self) -> Option<OrderNotice> {
-        let (action, outcome) = (&self.submission.content.action, *self.outcomes.first()?);
+        OrderNotice::of(&self.submission.content.action, &self.outcomes)
+    }
+}
+
+impl OrderNotice {
+    pub const OPERATIONS: [&str; 5] = ["sign_off", "sign_on", "raise_fence", "resume_currency", "open_accounts"];
+
+    /// Refused orders have none. Nor have the kinds from before version 3, since the statements of past periods must not change.
+    pub fn of(action: &Action, outcomes: &[Outcome]) -> Option<Self> {
+        let outcome = *outcomes.first()?;
         let (operation, from, to, reference) = match *action {
             Action::Account { account, order } if outcome.is_success() => match order {
                 AccountOrder::SIGN_OFF => ("sign_off", account, account, String::new()),
@@ -79,9 +87,7 @@ impl Entry {
         };
         Some(OrderNotice { operation, transfer: Transfer { from, to, amount: 0, reference } })
     }
-}
 
-impl OrderNotice {
     /// Its one effect, on the first of its accounts that is the holder's `own`.
     pub fn effect(&self, mut is_own: impl FnMut(AccountId) -> bool) -> Option<LineEffect> {
         let account = (self.transfer.from.0..=self.transfer.to.0).map(AccountId).find(|its| is_own(*its))?;

@@ -52,6 +52,10 @@ pub struct Institution {
     pub adapter: String,
     /// The SHA-256 fingerprints of the certificates that its adapter may show.
     pub adapter_certificates: Vec<Digest>,
+    /// Those with which it reads its own accounts and lines, and pays.
+    pub client_certificates: Vec<Digest>,
+    /// No earlier block has a line of any of its accounts. It is 0 once it has adopted one.
+    pub accounts_since: Option<Height>,
     /// It stands in place of the fences of its keys.
     pub fence: u64,
     pub is_signed_off: bool,
@@ -66,6 +70,7 @@ pub struct InstitutionPost {
     pub accounts: Vec<AccountId>,
     pub adapter: Option<String>,
     pub adapter_certificates: Option<Vec<Digest>>,
+    pub client_certificates: Option<Vec<Digest>>,
 }
 
 /// The form of 11 characters.
@@ -126,6 +131,7 @@ impl InstitutionPost {
             url.len() <= ADDRESS_BYTES_MAX
                 && rest.is_some_and(|rest| !rest.is_empty() && rest.bytes().all(|its| its.is_ascii_graphic()))
         };
+        let mut certificates = self.adapter_certificates.iter().chain(&self.client_certificates);
         Some(match () {
             _ if self.accounts.len() > SETTLEMENT_ACCOUNTS_MAX => {
                 "a record lists up to 64 settlement accounts"
@@ -133,8 +139,8 @@ impl InstitutionPost {
             _ if !self.adapter.iter().all(is_url) => {
                 "an adapter's address starts with https://, and has up to 255 bytes"
             }
-            _ if self.adapter_certificates.iter().any(|its| its.len() > ADAPTER_CERTIFICATES_MAX) => {
-                "a record lists up to 4 certificates"
+            _ if certificates.any(|its| its.len() > INSTITUTION_CERTIFICATES_MAX) => {
+                "a record lists up to 4 certificates of each kind"
             }
             _ => return None,
         })

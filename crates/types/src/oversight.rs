@@ -106,11 +106,11 @@ impl Registry {
         roster: &Roster,
     ) -> Restriction {
         let oversight = self.oversight();
-        let by_holder = match self.open_record(institution) {
+        let by_holder = match institution.and_then(|its| self.institution(its)) {
             // Nobody could freeze or re-key its accounts.
             Some(record) if roster.keeper(record.sponsor).is_none() => Restriction::BOTH,
-            Some(_) => Restriction::NONE,
-            None => self.restriction_of_member(member, roster),
+            Some(record) if record.is_open() => Restriction::NONE,
+            _ => self.restriction_of_member(member, roster),
         };
         let by_institution = institution.map(|its| oversight.of(Target::Institution(its)));
         by_holder.or(oversight.of(Target::Account(account))).or(by_institution.unwrap_or_default())

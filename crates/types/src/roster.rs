@@ -158,10 +158,11 @@ fn keeper_after(departures: &[Departure], member: ValidatorId) -> Option<Validat
 }
 
 impl Account {
-    /// The account as reads give it, if the members in `frozen` have left without a successor.
+    /// The account as reads give it, if the members in `frozen` have left without a successor. An institution may have
+    /// another sponsor, so only [the registry](Registry::restriction_on) tells whether anybody cares for its accounts.
     #[must_use]
     pub fn frozen_with(self, frozen: &[ValidatorId]) -> Self {
-        Self { frozen: self.frozen || frozen.contains(&self.member), ..self }
+        Self { frozen: self.frozen || self.institution.is_none() && frozen.contains(&self.member), ..self }
     }
 }
 

@@ -133,9 +133,14 @@ impl HoldProof {
         against(header, self.summary.root(), record.filter(|record| record.id == *id))
     }
 
+    /// The bytes of its cell, unchecked.
+    pub fn own_cell(&self) -> Option<&[u8]> {
+        Table::Holds.cell_in(&self.leaf.leaf, self.cell)
+    }
+
     /// What the cell says of its hold's labels. The proof must have been checked, and the hold must be open.
     pub fn label_tail(&self) -> LabelTail {
-        Table::Holds.cell_in(&self.leaf.leaf, self.cell).map_or(LabelTail::Unknown, LabelTail::read)
+        self.own_cell().map_or(LabelTail::Unknown, LabelTail::read)
     }
 
     /// The labels in the cell with this `number` after the block of `header`.

@@ -97,6 +97,7 @@ impl Adapter {
             return Err(Stop::Recovery);
         }
         self.accounts.enter(generation);
+        self.accounts.note_opening(latest.height);
         tokio::select! {
             stop = self.keep_extending(writer, feed, generation) => stop,
             never = self.keep_reading_the_past(writer) => match never {},
@@ -117,6 +118,10 @@ impl Adapter {
             let blocks = self.next_blocks(&mut feed, generation).await?;
             self.awaited.announce(&blocks);
             self.raises.note(&blocks);
+            let mut rows = blocks.iter().flat_map(|block| &block.rows).filter(|_| self.client.is_institution());
+            if let Some(opening) = rows.rfind(|row| row.order == Some("open_accounts")) {
+                self.accounts.note_opening(opening.height);
+            }
             block_in_place(|| writer.lock().extend(&blocks)).map_err(Stop::Own)?;
             self.awaited.announce(&blocks);
             self.count_outcomes(&blocks);

@@ -89,10 +89,11 @@ impl Index {
     pub fn open(
         data: &Path,
         network: &NetworkId,
-        member: ValidatorId,
+        (member, institution): (ValidatorId, Option<&str>),
         keeping: Duration,
     ) -> Result<(Self, IndexWriter), FileError> {
-        let (path, owner) = (data.join("index.db"), format!("member {member} of network {network}"));
+        let (path, of_member) = (data.join("index.db"), format!("member {member} of network {network}"));
+        let owner = institution.map_or(of_member.clone(), |bic| format!("institution {bic} at {of_member}"));
         let mut database =
             database::open(&path, SETTINGS, &[TABLES, retired::TABLES, losses::TABLES].join(";"))?;
         let found: String = database
@@ -101,6 +102,8 @@ impl Index {
                 if transaction.execute(begin, [&owner])? > 0 {
                     transaction.execute("INSERT INTO sound VALUES (TRUE)", [])?;
                 }
+                // A member's index has all its institutions' lines, but never the other way round.
+                transaction.execute("UPDATE span SET owner = ? WHERE owner = ?", [&owner, &of_member])?;
                 // Release 0.7.0 moved the base alone.
                 transaction.execute("DELETE FROM unread WHERE base != (SELECT base FROM span)", [])?;
                 transaction.query_row("SELECT owner FROM span", [], |row| row.get(0))

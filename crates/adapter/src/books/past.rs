@@ -37,7 +37,7 @@ impl Adapter {
         let client = self.client.without_the_silent();
         if skipped == Ok(true)
             || client.latest_header().await?.height <= tip.height
-            || unless_pruned(client.block(tip.height.next()).await)?.is_some()
+            || unless_pruned(client.require_block(tip.height.next()).await)?.is_some()
         {
             return skipped;
         }
@@ -61,7 +61,7 @@ impl Adapter {
         while pruned.next() < oldest.height {
             let middle = Height(pruned.0.midpoint(oldest.height.0));
             let header = async {
-                client.block(middle.next()).await?;
+                client.require_block(middle.next()).await?;
                 client.header(middle).await
             };
             match unless_pruned(header.await)? {

@@ -1,7 +1,7 @@
 //! The receipt of one line. Several callers' lines share a submission, so a receipt must show no other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_client::{Client, Confirmation, Movement};
+use switchyard_client::{Client, Confirmation, LineProof, Movement};
 use switchyard_types::*;
 
 use super::booked::Booked;
@@ -22,6 +22,13 @@ impl Proof {
         receipt
             .of_line(position)
             .map_or_else(|| Self::OnlyLine(receipt.into()), |it| Self::OneOfMany(it.into()))
+    }
+
+    pub fn of_line(client: &Client, proof: LineProof) -> Self {
+        match proof {
+            LineProof::Whole(line) => Self::of(client, &line.receipt, line.position),
+            LineProof::OneOfMany(receipt) => Self::OneOfMany(receipt),
+        }
     }
 
     /// For a reader that follows the chain, and so has them already.
@@ -75,12 +82,16 @@ impl Adapter {
         {
             return Err(missing());
         }
-        let proved = self.client.line_at(height, index).await?.ok_or_else(missing)?;
-        self.any_own(caller, &Vec::from_iter(proved.line().accounts())).await?.ok_or_else(missing)?;
-        let proof = Proof::of(&self.client, &proved.receipt, proved.position);
+        let proved = self.client.line_proof(height, index).await?.ok_or_else(missing)?;
+        let line = match &proved {
+            LineProof::Whole(whole) => whole.line(),
+            LineProof::OneOfMany(receipt) => receipt.line.as_ref(),
+        };
+        self.any_own(caller, &Vec::from_iter(line.accounts())).await?.ok_or_else(missing)?;
+        let proof = Proof::of_line(&self.client, proved);
         // A submission from before version 3 can be proved only as a whole.
-        if let Proof::OnlyLine(_) = proof {
-            for line in Vec::from_iter(proved.receipt.entry().submission.content.lines()) {
+        if let Proof::OnlyLine(receipt) = &proof {
+            for line in Vec::from_iter(receipt.inclusion.entry.submission.content.lines()) {
                 require!(
                     self.any_own(caller, &Vec::from_iter(line.accounts())).await?.is_some(),
                     Forbidden,

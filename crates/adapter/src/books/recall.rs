@@ -161,6 +161,11 @@ impl Adapter {
         if height > self.index.span()?.tip.height {
             return Ok(None);
         }
+        if self.client.is_institution() {
+            let (header, rows) = unless_pruned(self.client.rows_at(height).await)?.ok_or_else(|| pruned(height))?;
+            let row = rows.iter().find(|its| its.index == index && its.notice().is_none());
+            return Ok(row.map(|its| (Movement::of(its, &header).into(), its.is_fenced)));
+        }
         let proved =
             unless_pruned(self.client.line_at(height, index).await)?.ok_or_else(|| pruned(height))?;
         Ok(proved.and_then(|proved| {

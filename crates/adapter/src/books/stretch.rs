@@ -53,6 +53,10 @@ impl Adapter {
         count: &mut u64,
     ) -> Result<Option<Stretch>> {
         let client = self.client.without_the_silent();
+        if last < client.accounts_since().await? {
+            return Ok(Some(Stretch { before: client.network().genesis.header(), blocks: Vec::new() }));
+        }
+        let floor = floor.max(Height(client.accounts_since().await?.0.saturating_sub(1)));
         loop {
             let (tried, after) = (*count, Height(last.0.saturating_sub(*count)).max(floor));
             let stretch = match unless_pruned(self.stretch(&client, after, last).await)? {
@@ -70,7 +74,7 @@ impl Adapter {
         let member = Holder::Member(self.options.member);
         // The genesis is never pruned, and a feed would wait its whole timeout for a silent validator that may have block 1.
         if after == Height(0) {
-            client.block(after.next()).await?;
+            client.require_block(after.next()).await?;
         }
         let ((before, _), bookmark) = (client.header(after).await?, client.bookmark(after).await?);
         let (mut feed, mut blocks) =

@@ -303,9 +303,9 @@ impl Adapter {
         }
         let proved = match receipt {
             Some(receipt) => Some(Proof::of(&self.client, receipt, first.index - receipt.index())),
-            None => Box::pin(self.client.line_at(first.height, first.index))
+            None => Box::pin(self.client.line_proof(first.height, first.index))
                 .await?
-                .map(|line| Proof::of(&self.client, &line.receipt, line.position)),
+                .map(|line| Proof::of_line(&self.client, line)),
         };
         let Some(proof) = proved else { return Ok(false) };
         let delivery = encode(&Delivery { proof: proof.without_handoffs(), salt, message });

@@ -74,6 +74,9 @@ enum Step {
         /// All the certificates that its adapter may show. List the old and the new one during a renewal
         #[arg(long, value_name = "FILE", num_args = 1.., group = "parts")]
         adapter_certificates: Option<Vec<PathBuf>>,
+        /// All the certificates with which the bank pays, and reads its own accounts and lines. Give none to withdraw them all
+        #[arg(long, value_name = "FILE", num_args = 0.., group = "parts")]
+        client_certificates: Option<Vec<PathBuf>>,
         #[command(flatten)]
         options: OrderOptions,
     },
@@ -131,11 +134,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let institution = number_of(&options, &institution).await?;
             give_as_sponsor(institution, RegistryOrder::Adopt { institution, runs: accounts }, options).await
         }
-        Step::Post { institution, accounts, adapter, adapter_certificates, options } => {
+        Step::Post { institution, accounts, adapter, adapter_certificates, client_certificates, options } => {
             let fingerprints =
                 |files: Vec<PathBuf>| files.iter().map(|its| certificate_fingerprint(its)).collect();
             let adapter_certificates = adapter_certificates.map(fingerprints).transpose()?;
-            let post = InstitutionPost { accounts, adapter, adapter_certificates };
+            let client_certificates = client_certificates.map(fingerprints).transpose()?;
+            let post = InstitutionPost { accounts, adapter, adapter_certificates, client_certificates };
             let institution = number_of(&options, &institution).await?;
             give_as_sponsor(institution, RegistryOrder::Post { institution, post }, options).await
         }
@@ -197,7 +201,7 @@ async fn list(client: &Client, only: Option<String>) -> Result<Report, Failure> 
     let (mut text, mut objects) = (String::new(), Vec::<Value>::new());
     for (id, record) in registry.institutions().filter(|(id, _)| wanted.is_none_or(|its| its == *id)) {
         let Institution {
-            member, names, opened, accounts, adapter, adapter_certificates, is_signed_off, ..
+            member, names, opened, accounts, adapter, adapter_certificates, client_certificates, is_signed_off, ..
         } = record;
         let (sponsor, restriction) =
             (roster.keeper(record.sponsor), registry.oversight().of(Target::Institution(id)));
@@ -221,11 +225,12 @@ async fn list(client: &Client, only: Option<String>) -> Result<Report, Failure> 
         );
         lines.extend(record.is_open().then(|| format!("adapter      {adapter}")));
         lines.extend(adapter_certificates.iter().map(|its| format!("certificate  {its}")));
+        lines.extend(client_certificates.iter().map(|its| format!("client       {its}")));
         text += &(lines.join("\n      ") + "\n");
         objects.push(json!({
             "institution": id, "bics": names.bics, "clearing_ids": names.clearing_ids, "member": member, "sponsor": sponsor,
             "opened": opened, "accounts": accounts, "adapter": opened.map(|_| adapter), "adapter_certificates": adapter_certificates,
-            "signed_off": is_signed_off, "fence": opened.map(|_| record.fence.to_string()), "restriction": restriction,
+            "client_certificates": client_certificates, "signed_off": is_signed_off, "fence": opened.map(|_| record.fence.to_string()), "restriction": restriction,
         }));
     }
     let text = if objects.is_empty() { "no institution is enrolled".into() } else { text };

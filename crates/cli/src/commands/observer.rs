@@ -26,6 +26,9 @@ pub struct Args {
     /// Where to serve metrics and health probes
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7302")]
     listen_http: SocketAddr,
+    /// Admit the institutions that these members sponsor, each to its own accounts and lines
+    #[arg(long, value_name = "MEMBERS", value_delimiter = ',')]
+    sponsors: Vec<switchyard_types::ValidatorId>,
     /// Delete history that is older than this [default: keep all]
     #[arg(long, value_name = "SECONDS")]
     prune_after_seconds: Option<NonZeroU64>,
@@ -43,6 +46,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         net: args.net,
         folder: args.dir,
         sources: args.source,
+        sponsors: args.sponsors,
         api: args.listen_api,
         http: args.listen_http,
         prune_after_seconds: args.prune_after_seconds,

@@ -33,7 +33,7 @@ pub async fn enrol(client: &Client) -> Result<ValidatorId, Error> {
         if let Some((institution, _)) = client.registry().await?.named(bic).filter(|(_, its)| !its.is_open())
         {
             let adapter = Some(format!("http://127.0.0.1:{}", 8080 + number));
-            let post = InstitutionPost { accounts: vec![account], adapter, adapter_certificates: None };
+            let post = InstitutionPost { accounts: vec![account], adapter, ..InstitutionPost::default() };
             give(client, member, RegistryOrder::Post { institution, post }).await?;
         }
     }

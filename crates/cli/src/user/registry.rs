@@ -29,12 +29,13 @@ pub fn describe_registry_order(order: &RegistryOrder) -> String {
         }
         RegistryOrder::Post {
             institution,
-            post: InstitutionPost { accounts, adapter, adapter_certificates },
+            post: InstitutionPost { accounts, adapter, adapter_certificates, client_certificates },
         } => {
             let parts = [
                 (!accounts.is_empty()).then(|| format!("the settlement account(s) {}", listed(accounts))),
                 adapter.as_ref().map(|url| format!("the adapter {url}")),
                 adapter_certificates.as_ref().map(|its| format!("{} certificate(s)", its.len())),
+                client_certificates.as_ref().map(|its| format!("{} client certificate(s)", its.len())),
             ];
             format!("posts for institution {institution} {}", listed(parts.iter().flatten()))
         }

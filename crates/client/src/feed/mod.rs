@@ -2,11 +2,13 @@
 
 mod account;
 mod blocks;
+mod institution;
 
 use switchyard_types::*;
 
 use self::account::ByAccount;
 use self::blocks::ByBlocks;
+use self::institution::ByRows;
 use crate::trail::{Last, Trail};
 use crate::{Bookmark, Client, Error, Holder, Row};
 
@@ -43,6 +45,7 @@ impl Place {
 
 enum Source {
     Account(Box<ByAccount>),
+    Rows(Box<ByRows>),
     Blocks { blocks: Box<ByBlocks>, until: Height },
 }
 
@@ -51,6 +54,7 @@ impl Client {
     ///
     /// An account's feed fetches only that account's submissions, and more validators than can lie sign that none is left
     /// out. A member's feed checks whole blocks, and so does that of a client which may ask only one validator.
+    /// [An institution](crate::Network::for_institution) gets its own rows of the holder's, with a proof for each block.
     pub async fn feed(
         &self,
         holder: Holder,
@@ -59,6 +63,8 @@ impl Client {
         last_block: Option<Bookmark>,
     ) -> Result<Feed, Error> {
         match holder {
+            Holder::Member(member) if self.is_institution() => self.require_own_member(member).await?,
+            Holder::Account(account) if self.is_institution() => self.account(account, None).await.map(drop)?,
             Holder::Member(member) => self.confirm_member(member).await?,
             Holder::Account(account) if account.0 < self.network().genesis.account_count() => {}
             Holder::Account(account) => self.account(account, None).await.map(drop)?,
@@ -100,6 +106,7 @@ impl Feed {
         let is_of_use =
             |source: &Source| !matches!(source, Source::Blocks { until, .. } if *until < place.next);
         let mut source = self.source.take().filter(is_of_use).unwrap_or_else(|| match self.holder {
+            _ if client.is_institution() => Source::Rows(ByRows::new(self.holder).into()),
             Holder::Account(account) if client.only.is_none() => {
                 Source::Account(ByAccount::new(account).into())
             }
@@ -108,6 +115,7 @@ impl Feed {
         let mut blocks = loop {
             match &mut source {
                 Source::Blocks { blocks, .. } => break blocks.next(client, place).await?,
+                Source::Rows(rows) => break rows.next(client, place).await?,
                 Source::Account(account) => match account.next(client, place).await {
                     // Too few witnesses hold these blocks, but a whole block proves itself.
                     Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {

@@ -428,6 +428,14 @@ impl Validator for Service {
     type FollowCommitsStream = Replies<CommitReply>;
     type FollowMovementsStream = Replies<Movements>;
 
+    async fn get_rows(&self, _: Request<RowsRequest>) -> Reply<RowsReply> {
+        not_served()
+    }
+
+    async fn get_line(&self, _: Request<LineRequest>) -> Reply<LineReply> {
+        not_served()
+    }
+
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
         let fake = self.0.clone();
         let pulses = match *fake.conduct.lock() {
@@ -665,6 +673,8 @@ impl Validator for Service {
         };
         let proofs = request.get_ref().ids.as_chunks().0.iter().map(prove).collect();
         Ok(Response::new(HoldsReply {
+            records: Vec::new(),
+            labels: Default::default(),
             block: Some(LatestBlock { height, finality, freshness }),
             proofs,
             end,

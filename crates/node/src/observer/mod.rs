@@ -52,6 +52,8 @@ use crate::{Config, NodeError, fork};
 
 /// A source that has not begun to answer by then is passed over.
 const SOURCE_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Room for the connections of a thousand institutions, each of which has two.
+const INSTITUTIONS_BYTES: usize = 256 << 20;
 const FIRST_LOOK_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, thiserror::Error)]
@@ -104,6 +106,7 @@ struct Observer {
     archive: Option<Store>,
     writes_archive: bool,
     reserve: Reserve,
+    sponsors: Vec<ValidatorId>,
 }
 
 /// Runs an observer until SIGTERM, SIGINT or a failure. It logs to standard error.
@@ -159,7 +162,7 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
     let reserve = Reserve::lend(written, &tenancy.disks, &founding.genesis, &settings)?;
     tenancy.write_pid_file()?;
     let observer = Observer::new(config, founding.genesis.clone(), client.with_timeout(SOURCE_WAIT_MAX))?;
-    let observer = Observer { archive, writes_archive: options.writes_archive, reserve, ..observer };
+    let observer = Observer { archive, writes_archive: options.writes_archive, reserve, sponsors: options.sponsors.clone(), ..observer };
     let Observer { config, genesis, monitor, .. } = &observer;
     let (api, http, version) = (config.listen.api, config.listen.http, env!("CARGO_PKG_VERSION"));
     tracing::info!(network = %genesis.id(), name = genesis.name, %api, %http, version, "starting an observer");
@@ -198,6 +201,7 @@ impl Observer {
             archive: None,
             writes_archive: false,
             reserve: Reserve::default(),
+            sponsors: Vec::new(),
         })
     }
 
@@ -306,7 +310,12 @@ impl Observer {
         reader: Reader,
         memory: Arc<Memory>,
     ) -> Result<(Gateway, mpsc::UnboundedReceiver<ReadQuestion>), NodeError> {
-        let config = self.live.gateway_config(&self.config, &self.budget, self.connections);
+        let mut config = self.live.gateway_config(&self.config, &self.budget, self.connections);
+        if !self.sponsors.is_empty() {
+            self.live.follow_institutions(&self.sponsors, &reader);
+            config.connections_bytes += INSTITUTIONS_BYTES;
+            config.buffer_cap_bytes += INSTITUTIONS_BYTES;
+        }
         let (courier, monitor, (asked, questions)) =
             (Arc::new(Courier::new(self.client.clone())), self.monitor.clone(), mpsc::unbounded_channel());
         let sources = Sources {

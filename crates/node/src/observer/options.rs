@@ -22,6 +22,8 @@ pub struct Options {
     /// It takes blocks from there when its sources lack them, and prunes only what it has read back.
     pub archive: Option<String>,
     pub writes_archive: bool,
+    /// It admits the institutions of these members.
+    pub sponsors: Vec<ValidatorId>,
     /// As in [`TestSettings`].
     pub account_keys: Option<PathBuf>,
 }

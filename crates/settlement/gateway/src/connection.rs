@@ -28,6 +28,7 @@ use tonic::service::Routes;
 
 use crate::access::{Access, OpenCall, Outcome};
 use crate::limits::*;
+use crate::pass::Pass;
 use crate::places::ClientId;
 use crate::room::Caller;
 use crate::{Tls, meter};
@@ -43,6 +44,12 @@ pub struct Home {
     pub readers: Handle,
 }
 
+#[derive(Clone)]
+pub struct Services {
+    pub members: Routes,
+    pub institutions: Routes,
+}
+
 impl Home {
     fn note_stranger(&self) {
         self.access.visit(self.address, None).note("handshake", Outcome::NotAdmitted, 1);
@@ -55,7 +62,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Home {
     }
 }
 
-pub async fn serve(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, routes: Routes, home: Home) {
+pub async fn serve(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, routes: Services, home: Home) {
     // If this task is aborted, the set takes the connection with it.
     let (mut connection, mut away) =
         (Box::pin(serve_socket(stream, tls, routes, home.clone())), JoinSet::new());
@@ -76,12 +83,12 @@ async fn run_until<F: Future + Unpin>(mut connection: F, must_move: impl Fn() ->
     is_open.await.then_some(connection)
 }
 
-async fn serve_socket(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, routes: Routes, home: Home) {
+async fn serve_socket(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, routes: Services, home: Home) {
     let flow = Arc::new(Flow { clogged: false.into(), turn_bytes_left: usize::MAX.into() });
     let (stream, thread) = (Some(stream), thread::current().id());
     let socket = Socket { stream, thread, caller: home.caller.clone(), flow: flow.clone() };
     let Some(mut tls) = tls else {
-        return serve_calls(socket, routes, (Role::Writer, None), &home, &flow).await;
+        return serve_calls(socket, routes, &Pass::new(Role::Writer, None), &home, &flow).await;
     };
     let acceptor = tls.borrow().acceptor.clone();
     let Ok(Some(secured)) = timeout(HANDSHAKE_TIME_MAX, secure(socket, acceptor, &home)).await else {
@@ -89,17 +96,17 @@ async fn serve_socket(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, rout
     };
     let chain = secured.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     let Some(admission) = tls.borrow_and_update().admit(&chain) else { return home.note_stranger() };
-    let role = admission.role;
+    let (role, pass) = (admission.role, &Pass::new(admission.role, Some((chain[0].clone(), tls.clone()))));
     tokio::select! {
-        () = serve_calls(secured, routes, (role, chain.first()), &home, &flow) => {}
-        () = lapse(admission, &chain, tls) => {
+        () = serve_calls(secured, routes, pass, &home, &flow) => {}
+        () = lapse(admission, pass, &chain, tls) => {
             tracing::info!(?role, "closed the connection of a client that is no longer admitted in its role");
         }
     }
 }
 
 /// Returns once the client has been removed, revoked or given another role, or a certificate of its chain has expired.
-async fn lapse(mut admission: Admission, chain: &[CertificateDer<'_>], mut tls: watch::Receiver<Tls>) {
+async fn lapse(mut admission: Admission, pass: &Pass, chain: &[CertificateDer<'_>], mut tls: watch::Receiver<Tls>) {
     loop {
         let expiry = async {
             while admission.validity.contains(&now()) {
@@ -110,8 +117,9 @@ async fn lapse(mut admission: Admission, chain: &[CertificateDer<'_>], mut tls: 
             Ok(()) = tls.changed() => {}
             () = expiry => {}
         }
-        match tls.borrow_and_update().admit(chain) {
-            Some(renewed) if renewed.role == admission.role => admission = renewed,
+        let renewed = tls.borrow_and_update().admit(chain);
+        match renewed {
+            Some(renewed) if renewed.role == admission.role && pass.is_still_listed() => admission = renewed,
             _ => return,
         }
     }
@@ -137,15 +145,16 @@ async fn secure(socket: Socket, tls: TlsAcceptor, home: &Home) -> Option<TlsStre
 
 async fn serve_calls(
     io: impl AsyncRead + AsyncWrite + Unpin,
-    routes: Routes,
-    (role, certificate): (Role, Option<&CertificateDer<'_>>),
+    routes: Services,
+    pass: &Pass,
     home: &Home,
     flow: &Flow,
 ) {
+    let certificate = pass.certificate();
     let (caller, visit) = (&home.caller, home.access.visit(home.address, certificate));
     caller.client.get_or_init(|| ClientId::of(home.address, certificate));
     let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
-        request.extensions_mut().insert(role);
+        let routes = if pass.mark(&mut request) { &routes.institutions } else { &routes.members };
         request.extensions_mut().insert(visit.clone());
         let response =
             meter::serve(routes.clone(), caller, OpenCall::new(&visit, request.uri().path()), request);

@@ -12,7 +12,8 @@ use crate::access::Access;
 use crate::errands::Errands;
 use crate::limits::SUBMIT_STREAMS_MAX;
 use crate::places::Places;
-use crate::read::{BlockCache, Freshness, Turns};
+use crate::private::OpenRecords;
+use crate::read::{BlockCache, Freshness, RowsCache, Turns};
 use crate::room::Room;
 use crate::submit::{Pending, Ticket, Waiting};
 use crate::threads::Threads;
@@ -39,6 +40,8 @@ pub struct Context {
     pub errands: Errands,
     pub threads: Threads,
     pub blocks: BlockCache,
+    pub rows: RowsCache,
+    pub open_records: OpenRecords,
     pub shown: Mutex<crate::decision::Shown>,
 }
 
@@ -62,6 +65,8 @@ impl Context {
             waiting: Waiting::new(),
             turns: Turns::new(),
             blocks: BlockCache::default(),
+            rows: RowsCache::default(),
+            open_records: OpenRecords::default(),
             threads,
             shown: Mutex::default(),
             config,

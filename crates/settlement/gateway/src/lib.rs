@@ -22,7 +22,9 @@ mod held;
 mod limits;
 mod meter;
 mod outlet;
+mod pass;
 mod places;
+mod private;
 mod read;
 mod restricted;
 mod room;
@@ -36,4 +38,4 @@ mod view;
 
 pub use access::ApiFigures;
 pub use handle::{Config, Gateway, Health, NodeStatus, Seat, Sources, Stage, StartError};
-pub use tls::Tls;
+pub use tls::{InstitutionClients, Tls};

@@ -5,7 +5,7 @@ use std::time::Duration;
 pub use switchyard_door::{ANSWER_OVERHEAD_BYTES, PULSE_INTERVAL};
 use switchyard_engine::budget::CLIENT_BYTES_MIN;
 
-pub const CONNECTIONS_MAX: usize = 512;
+pub const CONNECTIONS_MAX: usize = 2048;
 /// Beyond the places of clients, one in so many more is for connections that have yet to make a call.
 pub const PLACES_PER_NEWCOMER: usize = 8;
 /// A connection without calls keeps its place at least this long.
@@ -77,6 +77,7 @@ pub const RETRY_SHIFT: Duration = Duration::from_millis(5);
 
 /// For each kind of read.
 pub const READS_PER_SECOND_MAX: u32 = 20_000;
+pub const ROWS_READS_PER_SECOND_MAX: u32 = 50_000;
 pub const STATUS_READS_PER_SECOND_MAX: u32 = 500;
 /// Each costs a quorum of signature checks.
 pub const DECISIONS_PER_SECOND_MAX: u32 = 50;
@@ -108,6 +109,8 @@ pub const READER_BYTES_MIN: usize = 256 << 10;
 /// The caches of blocks' outcomes, and of their entries with their trees. At 100,000 payments a second, they hold about 25 s and 12 s.
 pub const CACHED_OUTCOMES_BYTES_MAX: usize = 160 << 20;
 pub const CACHED_ENTRIES_BYTES_MAX: usize = 352 << 20;
+/// That of the newest blocks' rows. It holds about 2 s of the same load, if all accounts are institutions'.
+pub const CACHED_ROWS_BYTES_MAX: usize = 48 << 20;
 /// A block that nobody has asked for in this long leaves the cache.
 pub const CACHE_IDLE_MAX: Duration = Duration::from_secs(5);
 pub const FOLLOWERS_MAX: usize = 64;

@@ -5,16 +5,18 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use switchyard_api::DESCRIPTORS;
+use switchyard_api::{Cause, DESCRIPTORS, Refusal};
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
 use tokio::net::TcpStream;
+use tonic::Request;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
-use crate::connection::Home;
+use crate::connection::{Home, Services};
 use crate::context::Context;
 use crate::limits::*;
+use crate::private::{AskedFor, Private};
 use crate::service::Service;
 use crate::{StartError, connection};
 
@@ -31,7 +33,11 @@ pub fn prepare(
         return Err(StartError::TlsRequired { address });
     }
     let (reporter, health_service) = health_reporter();
-    let routes = routes(&context).add_service(health_service).prepare();
+    let service = || Service(context.clone());
+    let of_institutions = ValidatorServer::with_interceptor(Private(service()), require_institution);
+    let [members, institutions] = [Routes::new(ValidatorServer::new(service())), Routes::new(of_institutions)]
+        .map(|routes| with_reflection(routes).add_service(health_service.clone()).prepare());
+    let routes = Services { members, institutions };
     listener.set_nonblocking(true)?;
     if !address.ip().is_loopback() {
         socket2::SockRef::from(&listener).set_tcp_mss(SEGMENT_BYTES_MAX)?;
@@ -57,7 +63,7 @@ async fn report_health(context: &Context, reporter: HealthReporter) {
     }
 }
 
-async fn accept(listener: TcpListener, routes: Routes, context: &Context) {
+async fn accept(listener: TcpListener, routes: Services, context: &Context) {
     let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
     loop {
         match listener.accept().await.and_then(|(socket, from)| Ok((configure(socket)?, from))) {
@@ -88,13 +94,21 @@ fn configure(socket: TcpStream) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
-fn routes(context: &Arc<Context>) -> Routes {
+fn require_institution(request: Request<()>) -> tonic::Result<Request<()>> {
+    let detail = "only an institution's record lists this certificate, so give that one's BIC, as with --as-institution";
+    match request.extensions().get::<AskedFor>() {
+        Some(_) => Ok(request),
+        None => Err(Refusal::new(Cause::ReadOnly, 0, detail).into()),
+    }
+}
+
+fn with_reflection(routes: Routes) -> Routes {
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    Routes::new(ValidatorServer::new(Service(context.clone())))
+    routes
         .add_service(reflection().build_v1().expect("the descriptors are generated"))
         .add_service(reflection().build_v1alpha().expect("the descriptors are generated"))
 }

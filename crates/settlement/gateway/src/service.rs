@@ -19,9 +19,9 @@ const OBSERVER_ONLY_READS: &str = "this is an observer, which only serves reads:
 
 pub struct Service(pub Arc<Context>);
 
-type Reply<T> = Result<Response<T>, Status>;
+pub type Reply<T> = Result<Response<T>, Status>;
 
-fn reply<T>(result: Result<T, Refusal>) -> Reply<T> {
+pub fn reply<T>(result: Result<T, Refusal>) -> Reply<T> {
     Ok(Response::new(result?))
 }
 
@@ -36,7 +36,7 @@ impl Service {
             _ if matches!(self.0.sources.seat, Seat::Observer(_)) => {
                 Err(self.0.refusal(Cause::ReadOnly, OBSERVER_ONLY_READS))
             }
-            Some(Role::Writer | Role::Restricted) => Ok(()),
+            Some(Role::Writer | Role::Restricted | Role::Institution) => Ok(()),
             _ => Err(self.0.refusal(Cause::ReadOnly, "this validator lets this client only read")),
         }
     }
@@ -115,6 +115,16 @@ impl Validator for Service {
         self.require_unrestricted_unless(&request, restricted::may_get_names)?;
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         reply(read::names(&self.0, &caller(&request), request.into_inner()).await)
+    }
+
+    async fn get_rows(&self, _: Request<RowsRequest>) -> Reply<RowsReply> {
+        Err(self.0.refusal(Cause::Malformed, format!("name an institution in the header {INSTITUTION_HEADER}")).into())
+    }
+
+    async fn get_line(&self, request: Request<LineRequest>) -> Reply<LineReply> {
+        self.require_unrestricted(&request)?;
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        reply(read::line_receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {

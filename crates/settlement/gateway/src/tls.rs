@@ -1,5 +1,6 @@
 //! Who the validator is to its clients, and which clients it admits.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,10 +10,14 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::StartError;
 
+/// For each certificate, the BICs of the institutions whose records list it.
+pub type InstitutionClients = HashMap<Fingerprint, Vec<String>>;
+
 #[derive(Clone)]
 pub struct Tls {
     pub(crate) acceptor: TlsAcceptor,
     clients: Arc<Clients>,
+    pub(crate) institutions: Arc<InstitutionClients>,
     chain: Arc<Chain>,
     /// When its own certificate is valid, in seconds since 1970.
     pub validity: Range<i64>,
@@ -26,15 +31,16 @@ impl Tls {
         client_authority: &[u8],
         reader_authority: &[u8],
     ) -> Result<Self, StartError> {
-        Self::admitting([certificate, key, client_authority, reader_authority], [], [])
+        Self::admitting([certificate, key, client_authority, reader_authority], [], [], Arc::default())
     }
 
     /// The same, and it also admits the certificates that members have `posted` on the chain. Those of suspended members
-    /// are `restricted`.
+    /// are `restricted`. Those of `institutions` see only their own.
     pub fn admitting(
         [certificate, key, client_authority, reader_authority]: [&[u8]; 4],
         posted: impl IntoIterator<Item = Fingerprint>,
         restricted: impl IntoIterator<Item = Fingerprint>,
+        institutions: Arc<InstitutionClients>,
     ) -> Result<Self, StartError> {
         let blame = |setting| move |cause| StartError::Tls { setting, cause };
         let clients = Arc::new(Clients {
@@ -43,8 +49,9 @@ impl Tls {
                 .with_posted(posted),
             readers: TrustList::parse(reader_authority).map_err(blame("reader_authority"))?,
             restricted: TrustList::default().with_posted(restricted),
+            institutions: TrustList::default().with_posted(institutions.keys().copied()),
         });
-        if clients.writers.is_empty() {
+        if clients.writers.is_empty() && institutions.is_empty() {
             tracing::warn!(
                 "`api_tls.client_authority` holds no certificate in PEM, so it admits no client but those that members have posted"
             );
@@ -52,7 +59,7 @@ impl Tls {
         let chain = Chain::parse(certificate).map_err(blame("certificate"))?;
         let validity = chain.validity.clone();
         let config = server_config(chain.clone().with_key(key).map_err(blame("key"))?, clients.clone());
-        Ok(Self { acceptor: Arc::new(config).into(), clients, chain: chain.into(), validity })
+        Ok(Self { acceptor: Arc::new(config).into(), clients, institutions, chain: chain.into(), validity })
     }
 
     pub(crate) fn admit(&self, chain: &[CertificateDer]) -> Option<Admission> {

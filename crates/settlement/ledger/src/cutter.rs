@@ -22,11 +22,13 @@ struct OpenBlock {
 }
 
 impl OpenBlock {
-    fn after(parent: &Header, time: Timestamp, state: &mut State, prepared: &Prepared) -> Self {
+    /// The roots of a block that `is_known` are taken on trust.
+    fn after(parent: &Header, time: Timestamp, state: &mut State, prepared: &Prepared, is_known: bool) -> Self {
         let stamp = Stamp { height: parent.height.next(), time };
         state.forget_ids(stamp.time);
         state.forget_holds(stamp.time);
-        Self { stamp, entries: Entries::with_capacity(prepared.submissions().min(BLOCK_TRANSFERS_MAX)) }
+        let has_rows = !is_known && state.registry().institutions().any(|(_, its)| its.is_open());
+        Self { stamp, entries: Entries::with_capacity(prepared.submissions().min(BLOCK_TRANSFERS_MAX), has_rows) }
     }
 }
 
@@ -61,7 +63,7 @@ impl<'a> Cutter<'a> {
         // holds no entries.
         let must_rise = state.follows(FormatVersion::V4) && !proposal.round.is_decided();
         let earliest = if must_rise { parent.time.next() } else { parent.time };
-        let block = OpenBlock::after(parent, earliest.max(proposal.time), state, prepared);
+        let block = OpenBlock::after(parent, earliest.max(proposal.time), state, prepared, !known.is_empty());
         let mut execution = Execution::without_blocks(proposal);
         execution.fates.reserve_exact(prepared.submissions());
         execution.outcomes.reserve_exact(prepared.transfers());
@@ -125,6 +127,7 @@ impl<'a> Cutter<'a> {
                 let submission = release.submission(self.block.stamp.time, self.state.generation());
                 let line = submission.content.lines().next().expect("a release has a line");
                 self.state.settle(line, Ok(Outcome::Released));
+                self.block.entries.note_owners(&submission.content, &[Outcome::Released], &self.state.accounts);
                 self.block.entries.release(submission);
                 self.execution.releases.push(release);
             }
@@ -171,7 +174,8 @@ impl<'a> Cutter<'a> {
             if parent.next_epoch.is_some() {
                 return None;
             }
-            self.block = OpenBlock::after(parent, parent.time, self.state, self.prepared);
+            let is_known = self.ended.len() < self.known.len();
+            self.block = OpenBlock::after(parent, parent.time, self.state, self.prepared, is_known);
         }
         Some(())
     }
@@ -222,6 +226,7 @@ impl<'a> Cutter<'a> {
         }
         let (index, outcomes) = (self.block.entries.transfers() as u32, &self.execution.outcomes[start..]);
         self.state.remember(candidate, admission, self.block.stamp, index, outcomes);
+        self.block.entries.note_owners(&candidate.submission.content, outcomes, &self.state.accounts);
         self.block.entries.include(place, outcomes);
     }
 
@@ -373,6 +378,9 @@ impl<'a> Cutter<'a> {
         header.set_roster(&outline.added.members.mark);
         header.set_registry(&outline.added.members.registry_mark);
         header.note_institutions(&outline.added.members.registry);
+        if let Some(mark) = self.known.get(self.ended.len()).and_then(Header::rows) {
+            header.set_rows(&mark);
+        }
         header.set_suspended(&self.state.suspended());
         if let Some(deadline) = self.state.holds.next_deadline() {
             header.set_due(deadline);

@@ -2,6 +2,7 @@
 
 use switchyard_types::*;
 
+use crate::accounts::Accounts;
 use crate::prepare::{Place, Prepared};
 
 /// Each entry comes with the place of its first line in the block.
@@ -12,12 +13,14 @@ pub struct Entries {
     outcomes: Vec<Outcome>,
     /// They follow all the submissions.
     releases: Vec<Submission>,
+    /// The institution of each [concerned](each_concerned) account. None if the block needs no tree of rows.
+    owners: Option<Vec<Option<InstitutionId>>>,
 }
 
 impl Entries {
-    pub fn with_capacity(submissions: usize) -> Self {
+    pub fn with_capacity(submissions: usize, has_rows: bool) -> Self {
         let (included, outcomes) = (Vec::with_capacity(submissions), Vec::with_capacity(2 * submissions));
-        Self { included, outcomes, releases: Vec::new() }
+        Self { included, outcomes, releases: Vec::new(), owners: has_rows.then(|| Vec::with_capacity(4 * submissions)) }
     }
 
     pub fn count(&self) -> u32 {
@@ -37,16 +40,39 @@ impl Entries {
         self.releases.push(submission);
     }
 
+    /// For each entry, while the cells of its accounts are in the cache.
+    #[inline]
+    pub fn note_owners(&mut self, content: &Content, outcomes: &[Outcome], accounts: &Accounts) {
+        if let Some(owners) = &mut self.owners {
+            each_concerned(content, outcomes, |its| owners.push(accounts.holder(its).and_then(|its| its.institution)));
+        }
+    }
+
     pub fn tree(&self, proposal: &Prepared) -> MerkleTree {
-        let (mut leaves, end) = (Leaves::default(), self.outcomes.len() as u32);
+        let mut leaves = Leaves::default();
+        self.each(proposal, |submission, encoding, index, outcomes| leaves.push(submission, encoding, index, outcomes));
+        leaves.into_tree()
+    }
+
+    /// `registry` is as the block at `height` leaves it.
+    pub fn rows(&self, proposal: &Prepared, registry: &Registry, height: Height) -> Option<RowsMark> {
+        let (mut owners, has_rows) = (self.owners.as_ref()?.iter(), registry.with_rows_at(height));
+        let mut next = |_| owners.next().expect("each has been noted").filter(|its| has_rows[usize::from(its.0)]);
+        let mut rows = BlockRows::default();
+        self.each(proposal, |submission, _, index, outcomes| rows.push(submission, index, outcomes, &mut next));
+        Some(rows.into_tree(has_rows.len() as u16 - 1).mark())
+    }
+
+    /// `visit` gets each submission with its encoding, its index and its outcomes.
+    fn each(&self, proposal: &Prepared, mut visit: impl FnMut(&Submission, &[u8], u32, &[Outcome])) {
+        let end = self.outcomes.len() as u32;
         let ends = self.included.iter().skip(1).map(|(_, index)| *index).chain([end]);
         for (&(place, index), end) in self.included.iter().zip(ends) {
             let (submission, encoding) = proposal.submission(place);
-            leaves.push(submission, encoding, index, &self.outcomes[index as usize..end as usize]);
+            visit(submission, encoding, index, &self.outcomes[index as usize..end as usize]);
         }
         for (index, submission) in (end..).zip(&self.releases) {
-            leaves.push(submission, &encode(submission), index, &[Outcome::Released]);
+            visit(submission, &encode(submission), index, &[Outcome::Released]);
         }
-        leaves.into_tree()
     }
 }

@@ -1,4 +1,4 @@
-//! The last stage of an execution: the trees over a block's entries and over the tables, and then its header.
+//! The last stage of an execution: the trees over a block's entries, its institutions' rows and the tables, and then its header.
 //!
 //! A block that has ended waits here with copies of all that it needs, so hashing takes no lock on the ledger. Whoever
 //! wants a block's hashes works through the queue as far as that block. That is usually a thread which does nothing else.
@@ -88,6 +88,9 @@ impl Draft {
         version.header.parent = parent.hash;
         parent.peaks.add_parent_of(&mut version.header);
         version.outline.added.peaks = parent.peaks.clone();
+        if let Some(mark) = entries.rows(&proposal, &version.outline.added.members.registry, version.header.height) {
+            version.header.set_rows(&mark);
+        }
         let (summary, mut tree) = (version.summarise(), None);
         (version.header.entries_root, version.header.state_root) =
             known.unwrap_or_else(|| (tree.insert(entries.tree(&proposal)).root(), summary.root()));

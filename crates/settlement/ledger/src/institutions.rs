@@ -76,8 +76,7 @@ impl State {
         let record = self.sponsored_by(member, id)?;
         require(!record.is_open(), Outcome::Lapsed)?;
         self.check_adoptable((id, &record), runs)?;
-        self.take_in(id, runs);
-        Ok(Outcome::Settled)
+        self.take_in((id, record), runs)
     }
 
     fn check_adoptable(
@@ -94,12 +93,14 @@ impl State {
         })
     }
 
-    fn take_in(&mut self, id: InstitutionId, runs: &[Range<AccountId>]) {
+    fn take_in(&mut self, (id, mut record): (InstitutionId, Institution), runs: &[Range<AccountId>]) -> Verdict {
         for account in numbers_in(runs) {
             if let Some(holder) = self.accounts.holder(account).filter(|its| its.institution.is_none()) {
                 self.accounts.holders.set(account.0, HolderCell { institution: Some(id), ..holder }.bytes());
+                record.accounts_since = Some(Height(0));
             }
         }
+        self.store(id, record)
     }
 
     pub fn post_record(
@@ -120,12 +121,12 @@ impl State {
         record.adapter = post.adapter.clone().unwrap_or(record.adapter);
         record.adapter_certificates =
             post.adapter_certificates.clone().unwrap_or(record.adapter_certificates);
+        record.client_certificates = post.client_certificates.clone().unwrap_or(record.client_certificates);
         if !record.is_open() {
             self.check_opening(id, &record)?;
             (record.opened, record.fence) = (Some(stamp.height), OPENING_FENCE);
         }
-        self.take_in(id, runs);
-        self.store(id, record)
+        self.take_in((id, record), runs)
     }
 
     fn check_opening(&self, id: InstitutionId, record: &Institution) -> Result<(), Outcome> {
@@ -145,11 +146,16 @@ impl State {
         member: ValidatorId,
         account: Account,
         count: u32,
-        now: Timestamp,
+        stamp: Stamp,
     ) -> Verdict {
-        let record = self.sponsored_by(member, account.institution.expect("the order names one"))?;
+        let id = account.institution.expect("the order names one");
+        let record = self.sponsored_by(member, id)?;
         require(record.member == account.member, Outcome::NotHeld)?;
-        self.open_accounts_like(member, account, count, now)
+        let opened = self.open_accounts_like(member, account, count, stamp.time)?;
+        if record.accounts_since.is_none() {
+            self.store(id, Institution { accounts_since: Some(stamp.height), ..record })?;
+        }
+        Ok(opened)
     }
 
     /// Also signs the institution off or on, as some numbers do.

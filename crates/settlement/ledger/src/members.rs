@@ -91,10 +91,11 @@ impl State {
         self.governance.epoch.committee()
     }
 
-    /// By its member's order, or because that member has left without a successor.
+    /// By its member's order, or because the member that answers for it has left without a successor.
     #[inline]
     pub fn is_frozen(&self, holder: HolderCell) -> bool {
-        holder.frozen || self.added.members.mark.frozen.binary_search(&holder.member).is_ok()
+        let leavers = &self.added.members.mark.frozen;
+        holder.frozen || !leavers.is_empty() && leavers.binary_search(&self.answering_member(holder)).is_ok()
     }
 
     /// The member on whose shares the accounts of `member` draw.

@@ -75,7 +75,7 @@ impl State {
             RegistryOrder::OpenAccounts { institution, member: holder, key, currency, count } => {
                 let account =
                     Account { currency, institution: Some(institution), ..Account::new(holder, key, 0) };
-                self.open_institutions_accounts(member, account, count, stamp.time)
+                self.open_institutions_accounts(member, account, count, stamp)
             }
         }
     }
@@ -105,9 +105,7 @@ impl State {
     /// Whether a restriction stops a change of the account's money by this `net` amount.
     #[inline]
     pub fn is_restricted(&self, account: AccountId, holder: HolderCell, net: i128) -> bool {
-        let may_lack_a_sponsor = holder.institution.is_some() && !self.added.members.mark.frozen.is_empty();
-        (may_lack_a_sponsor || !self.oversight().restrictions.is_empty())
-            && self.restriction_on(account, holder).stops(net)
+        !self.oversight().restrictions.is_empty() && self.restriction_on(account, holder).stops(net)
     }
 
     #[inline(never)]

@@ -44,6 +44,13 @@ impl Ledger {
         (id.0 < self.accounts()).then(|| self.newest_member(id.0))
     }
 
+    /// The institution that an account has at the certified height, if that one's record is open there. It then has it for good.
+    pub fn institution_of(&self, id: AccountId) -> Option<InstitutionId> {
+        let outline = &self.certified_version().outline;
+        let institution = self.state.accounts.holder(id).filter(|_| id.0 < outline.accounts())?.institution;
+        outline.added.members.registry.open_record(institution).and(institution)
+    }
+
     /// No block changes an account's member, so the newest state serves for every height.
     fn newest_member(&self, account: u32) -> ValidatorId {
         HolderCell::read(self.state.accounts.holders.get(account)).member

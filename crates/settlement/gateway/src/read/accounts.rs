@@ -139,10 +139,8 @@ fn state(
     if account.is_none() && request.with_missing {
         return Ok(AccountState { missing: true, proof, ..AccountState::default() });
     }
-    let missing =
-        || Refusal::new(Cause::NotFound, height.0, format!("there is no account {id} at height {height}"));
     let Account { member, key, balance, frozen, currency, held, fence, institution } =
-        account.ok_or_else(missing)?;
+        account.ok_or_else(|| no_account(id, height))?;
     let institution = institution.unwrap_or_default().0.into();
     let (member, key, currency) = (member.0.into(), Bytes::copy_from_slice(&key.0), currency.0.into());
     Ok(AccountState {
@@ -159,7 +157,11 @@ fn state(
     })
 }
 
-pub(super) async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {
+pub fn no_account(id: AccountId, height: Height) -> Refusal {
+    Refusal::new(Cause::NotFound, height.0, format!("there is no account {id} at height {height}"))
+}
+
+pub async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {
     if let Some(finality) = context.view.recent_finality(height) {
         return Ok(finality.bytes.clone());
     }

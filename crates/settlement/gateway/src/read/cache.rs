@@ -157,6 +157,13 @@ impl CachedBlock {
         self.outcomes.positions.candidate(scope, lookup)
     }
 
+    /// That of the entry which has the line with this `index`. It needs a block that was asked for with proofs.
+    pub fn position_of(&self, index: u32) -> Option<usize> {
+        let position = self.outcomes.indexes.partition_point(|first| *first <= index).checked_sub(1)?;
+        let entry = self.entry(position);
+        (((index - entry.index) as usize) < entry.submission.content.lines().count()).then_some(position)
+    }
+
     /// The index of an entry's first line, and its encoded outcomes.
     pub fn outcomes(&self, position: usize) -> (u32, Bytes) {
         (self.outcomes.indexes[position], Bytes::copy_from_slice(self.outcomes.encoded.get(position)))
@@ -235,18 +242,19 @@ pub async fn sweep_cache(context: Arc<Context>) {
     loop {
         tokio::time::sleep(CACHE_IDLE_MAX / 5).await;
         let now = Instant::now();
+        context.rows.sweep(now);
         let _outcomes = context.blocks.outcomes.lock().take_idle(now);
         let _entries = context.blocks.entries.lock().take_idle(now);
     }
 }
 
 /// What leaves it is returned, so that it is freed once the lock is.
-struct Shelf<T, const BYTES_MAX: usize> {
+pub(super) struct Shelf<T, const BYTES_MAX: usize> {
     slots: BTreeMap<Height, Slot<T>>,
     bytes: usize,
 }
 
-struct Slot<T> {
+pub(super) struct Slot<T> {
     item: Arc<T>,
     bytes: usize,
     used_at: Instant,
@@ -259,7 +267,7 @@ impl<T, const BYTES_MAX: usize> Default for Shelf<T, BYTES_MAX> {
 }
 
 impl<T, const BYTES_MAX: usize> Shelf<T, BYTES_MAX> {
-    fn get(&mut self, height: Height) -> Option<Arc<T>> {
+    pub fn get(&mut self, height: Height) -> Option<Arc<T>> {
         let slot = self.slots.get_mut(&height)?;
         slot.used_at = Instant::now();
         Some(slot.item.clone())
@@ -276,7 +284,7 @@ impl<T, const BYTES_MAX: usize> Shelf<T, BYTES_MAX> {
         })
     }
 
-    fn insert(&mut self, height: Height, item: Arc<T>, bytes: usize) -> Vec<Slot<T>> {
+    pub fn insert(&mut self, height: Height, item: Arc<T>, bytes: usize) -> Vec<Slot<T>> {
         let mut gone =
             Vec::from_iter(self.slots.insert(height, Slot { item, bytes, used_at: Instant::now() }));
         self.bytes = self.bytes + bytes - gone.first().map_or(0, |replaced| replaced.bytes);
@@ -288,7 +296,7 @@ impl<T, const BYTES_MAX: usize> Shelf<T, BYTES_MAX> {
         gone
     }
 
-    fn take_idle(&mut self, now: Instant) -> Vec<Slot<T>> {
+    pub fn take_idle(&mut self, now: Instant) -> Vec<Slot<T>> {
         let idle = self.slots.extract_if(.., |_, slot| slot.used_at + CACHE_IDLE_MAX < now);
         idle.map(|(_, slot)| slot).inspect(|slot| self.bytes -= slot.bytes).collect()
     }
@@ -302,7 +310,7 @@ mod tests {
     fn the_manual_counts_all_that_clients_and_peers_can_fill_beyond_the_buffer_cap() {
         let manual = include_str!("../../../../../docs/operations/running.md");
         for bytes in
-            [CACHED_OUTCOMES_BYTES_MAX + CACHED_ENTRIES_BYTES_MAX, crate::limits::ERRAND_REPLIES_BYTES_MAX]
+            [CACHED_OUTCOMES_BYTES_MAX + CACHED_ENTRIES_BYTES_MAX, crate::limits::ERRAND_REPLIES_BYTES_MAX, crate::limits::CACHED_ROWS_BYTES_MAX]
         {
             assert!(manual.contains(&format!("| {} MiB", bytes >> 20)));
         }

@@ -45,7 +45,7 @@ async fn read(turn: &Turn<'_>, ids: Arc<[Digest]>, needed: Height) -> Result<Hol
         true => turn.read(Source::Disk, move |context| recall(context, &first, height)).await?,
         false => Bytes::new(),
     };
-    Ok(HoldsReply { block: Some(context.latest_block(height).await?), proofs, end })
+    Ok(HoldsReply { block: Some(context.latest_block(height).await?), proofs, end, ..HoldsReply::default() })
 }
 
 fn prove(context: &Context, ids: &[Digest], needed: Height) -> Result<(Height, Vec<Bytes>), Refusal> {

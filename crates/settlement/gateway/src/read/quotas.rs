@@ -30,6 +30,8 @@ pub enum Quota {
     Outcomes,
     Receipts,
     Blocks,
+    /// Each institution asks once for each commit.
+    Rows,
     /// Observers' downloads.
     Fetches,
     Status,
@@ -53,6 +55,7 @@ impl Quota {
             Outcomes,
             Receipts,
             Blocks,
+            Rows,
             Fetches,
             Status,
             Handoffs,
@@ -65,6 +68,7 @@ impl Quota {
     pub(super) fn per_second(self) -> u32 {
         match self {
             Self::Fetches => FETCHES_PER_SECOND_MAX,
+            Self::Rows => ROWS_READS_PER_SECOND_MAX,
             Self::Status => STATUS_READS_PER_SECOND_MAX,
             Self::Handoffs => HANDOFF_READS_PER_SECOND_MAX,
             Self::Decisions => DECISIONS_PER_SECOND_MAX,

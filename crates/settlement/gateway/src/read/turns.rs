@@ -144,7 +144,7 @@ impl Context {
     }
 
     /// Reads each of `items`, and lets execution have the ledger in between. It belongs within [`Self::read`].
-    pub(super) fn each_from_ledger<I, T, E>(
+    pub(crate) fn each_from_ledger<I, T, E>(
         &self,
         items: &[I],
         mut read: impl FnMut(&AnyLedger, &I) -> Result<T, E>,

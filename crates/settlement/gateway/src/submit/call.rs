@@ -20,6 +20,7 @@ use crate::access::{Outcome, Visit};
 use crate::context::Context;
 use crate::limits::*;
 use crate::outlet::{Outlet, Replies};
+use crate::private::Screen;
 use crate::restricted::{RESTRICTED, is_restricted, may_submit};
 use crate::room::Caller;
 use crate::stored::NO_ROOM_FOR_RECEIPT;
@@ -56,6 +57,7 @@ async fn serve(
     let shortener = request.metadata().contains_key(SHORT_INCLUSIONS_HEADER).then(Shortener::default);
     let visit = request.extensions().get::<Visit>().expect("only a client opens a stream").clone();
     let is_restricted = is_restricted(&request);
+    let mut screen = Screen::of(&context, &request).await?;
     let has_credit = request.metadata().contains_key(CREDIT_HEADER);
     // Pulses carry the grants while no answer does.
     let has_pulses = has_credit || request.metadata().contains_key(PULSES_HEADER);
@@ -95,6 +97,9 @@ async fn serve(
                 }
                 (Some(request), Some(entrance)) => {
                     writer.owed += request.submissions.len();
+                    if let Some(screen) = &mut screen {
+                        entrance.barred = screen.judge(&request.submissions).await.into();
+                    }
                     entrance.admit(request.submissions, writer.lender.as_mut().map(|its| &mut its.credit));
                     if writer.lender.as_mut().is_some_and(Lender::has_news) {
                         writer.pulse().await?;
@@ -120,6 +125,8 @@ struct Entrance<'a> {
     stream: StreamId,
     next_number: u64,
     is_restricted: bool,
+    /// What an institution's [`Screen`] says of the next submissions.
+    barred: VecDeque<Option<Refusal>>,
     replies: UnboundedSender<Reply>,
 }
 
@@ -138,6 +145,7 @@ impl<'a> Entrance<'a> {
             stream: stream.unwrap_or(visitor.calls),
             next_number: 0,
             is_restricted: false,
+            barred: VecDeque::new(),
             replies,
         }
     }
@@ -151,7 +159,7 @@ impl<'a> Entrance<'a> {
         for submission in submissions {
             let number = self.next_number;
             self.next_number += 1;
-            match self.ticket(number, submission, admission.as_mut()) {
+            match self.barred.pop_front().flatten().map_or_else(|| self.ticket(number, submission, admission.as_mut()), Err) {
                 Ok(ticket) => tickets.push(ticket),
                 Err(refusal) => {
                     let _held = self.caller.charge(REFUSAL_BYTES);

@@ -38,7 +38,7 @@ fn adoption(institution: u16, first: u32, count: u32) -> MemberOrder {
 fn post(institution: u16, accounts: &[u32]) -> MemberOrder {
     let (accounts, adapter) =
         (accounts.iter().copied().map(AccountId).collect(), Some("https://bank".into()));
-    let post = InstitutionPost { accounts, adapter, adapter_certificates: None };
+    let post = InstitutionPost { accounts, adapter, ..Default::default() };
     RegistryOrder::Post { institution: InstitutionId(institution), post }.into()
 }
 
@@ -397,7 +397,6 @@ fn a_delta_brings_the_records_the_adoptions_and_the_restrictions() {
 
 /// A known issue: the accounts keep their first member's number, and its departure freezes them.
 #[test]
-#[should_panic(expected = "its former sponsor has frozen it")]
 fn an_institution_with_a_new_sponsor_pays_on_once_its_first_has_retired() {
     let mut chain = opened();
     let change = RegistryChange::Sponsor { institution: BANK, member: ValidatorId(2) };

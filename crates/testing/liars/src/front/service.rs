@@ -109,6 +109,19 @@ impl Validator for Front {
         self.validator.clone().get_holds(request.into_inner()).await
     }
 
+    /// It leaves out every row of a block, and so as much in debits as in credits.
+    async fn get_rows(&self, request: Request<RowsRequest>) -> Reply<RowsReply> {
+        let from = request.get_ref().from_height;
+        let mut reply = self.validator.clone().get_rows(request).await?;
+        let blocks = (from..).zip(&mut reply.get_mut().blocks);
+        blocks.filter(|(height, _)| self.cheat.lies_at(*height)).for_each(|(_, block)| block.rows.clear());
+        Ok(reply)
+    }
+
+    async fn get_line(&self, request: Request<LineRequest>) -> Reply<LineReply> {
+        self.validator.clone().get_line(request).await
+    }
+
     async fn get_open_holds(&self, request: Request<OpenHoldsRequest>) -> Reply<OpenHoldsReply> {
         self.validator.clone().get_open_holds(request.into_inner()).await
     }
