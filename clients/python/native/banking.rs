@@ -1,4 +1,4 @@
-//! What the calls on holds, deals and currencies return.
+//! What the calls on holds, deals, currencies and institutions return.
 
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
@@ -47,5 +47,29 @@ pub fn currencies(all: Vec<Currency>) -> Answer {
             class!(py, Currency).call1((code, exponent, issuer.map(|issuer| issuer.0), supply, paused))
         };
         values::tuple(py, all.into_iter().map(currency))
+    })
+}
+
+pub fn institutions(registry: std::sync::Arc<Registry>) -> Answer {
+    answer(move |py| {
+        let record = |(id, its): (InstitutionId, &Institution)| {
+            let (bics, ids) =
+                (PyTuple::new(py, &its.names.bics)?, PyTuple::new(py, &its.names.clearing_ids)?);
+            let accounts =
+                PyTuple::new(py, Vec::from_iter(its.settlement_accounts().map(|its| its.account.0)))?;
+            let Institution { member, sponsor, adapter, is_signed_off, .. } = its;
+            class!(py, Institution).call1((
+                id.0,
+                bics,
+                ids,
+                member.0,
+                sponsor.0,
+                accounts,
+                adapter,
+                its.is_open(),
+                is_signed_off,
+            ))
+        };
+        values::tuple(py, registry.institutions().map(record))
     })
 }

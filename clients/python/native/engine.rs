@@ -69,6 +69,14 @@ impl Engine {
         }
     }
 
+    fn set_signed_off(&self, key: &PyKey, account: &Object, is_off: bool) -> PyResult<Call> {
+        let (key, account) = (key.key.clone(), arguments::account(account)?);
+        self.call(move |session| async move {
+            let receipt = session.client.set_signed_off(&key, account, is_off).await?;
+            Ok(plain(receipt.map(|receipt| session.confirmation(receipt, false))))
+        })
+    }
+
     fn holder(&self, account: Option<&Object>, member: Option<&Object>) -> PyResult<Holder> {
         let (holder, scope) = match (
             account.map(arguments::account).transpose()?,
@@ -518,5 +526,29 @@ impl Engine {
             let receipt = session.client.resume_currency(&key, issuer).await?;
             Ok(plain(receipt.map(|receipt| session.confirmation(receipt, false))))
         })
+    }
+
+    /// The latest record of every institution, by its number.
+    fn institutions(&self) -> PyResult<Call> {
+        self.call(|session| async move { session.client.registry().await.map(banking::institutions) })
+    }
+
+    /// Whether the overseer has stopped the account's debits, and whether its credits. Both are stopped for an institution
+    /// whose sponsor has retired without a successor.
+    fn restriction(&self, account: &Object) -> PyResult<Call> {
+        let account = arguments::account(account)?;
+        self.call(move |session| async move {
+            session.client.restriction_on(account).await.map(|its| plain((its.debits, its.credits)))
+        })
+    }
+
+    /// Has other banks reject instant payments to the institution of this settlement account. None if they do already.
+    fn sign_off(&self, key: &PyKey, account: &Object) -> PyResult<Call> {
+        self.set_signed_off(key, account, true)
+    }
+
+    /// Takes instant payments again. None if the institution has not signed off.
+    fn sign_on(&self, key: &PyKey, account: &Object) -> PyResult<Call> {
+        self.set_signed_off(key, account, false)
     }
 }

@@ -173,7 +173,7 @@ pub fn network(value: &Object) -> PyResult<Network> {
         checkpoint.map(|path| read_checkpoint(&path, &genesis)).transpose().map_err(file_error)?;
     let observers = each(field!(value.observers), text)?;
     let reads_from_validators = field!(value.reads_from_validators).extract()?;
-    Ok(Network {
+    let network = Network {
         institution: None,
         genesis,
         validators,
@@ -183,7 +183,9 @@ pub fn network(value: &Object) -> PyResult<Network> {
         checkpoint,
         roster: field!(value.roster).extract()?,
         local: field!(value.local).extract::<Option<u16>>()?.map(ValidatorId),
-    })
+    };
+    let institution: Option<String> = field!(value.institution).extract()?;
+    Ok(institution.as_deref().into_iter().fold(network, Network::for_institution))
 }
 
 /// Fails if a client could not use the addresses or the credentials. It connects to nobody.

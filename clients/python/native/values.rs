@@ -47,8 +47,17 @@ pub fn outcomes<'py>(py: Python<'py>, outcomes: &[Outcome]) -> PyResult<Bound<'p
 }
 
 pub fn account(py: Python, account: Account) -> PyResult<Object> {
-    let Account { member, key, balance, frozen, currency, held, fence, .. } = account;
-    class!(py, Account).call1((member.0, key.0, balance, frozen, currency.0, held, fence))
+    let Account { member, key, balance, frozen, currency, held, fence, institution } = account;
+    class!(py, Account).call1((
+        member.0,
+        key.0,
+        balance,
+        frozen,
+        currency.0,
+        held,
+        fence,
+        institution.map(|its| its.0),
+    ))
 }
 
 pub fn payment_status<'py>(py: Python<'py>, status: &PaymentStatus) -> PyResult<Object<'py>> {

@@ -132,7 +132,10 @@ impl Adapter {
             (height, Some(account)) => Ok(self.remember(id, generation, (height, account))),
             (height, None) => {
                 let known = &mut *self.accounts.0.write();
-                if known.generation == Some(generation) && height >= known.opened_at && known.accounts.len() < REMEMBERED_MAX {
+                if known.generation == Some(generation)
+                    && height >= known.opened_at
+                    && known.accounts.len() < REMEMBERED_MAX
+                {
                     known.accounts.entry(id).or_insert(None);
                 }
                 Ok(None)

@@ -11,7 +11,13 @@ const ACCOUNTS_READ_QUICKLY_MAX: usize = 100_000;
 
 impl NetOptions {
     pub fn of_folder(net: std::path::PathBuf) -> Self {
-        Self { net, validator: None, observer: Vec::new(), as_institution: None, timeout: Options::default().timeout }
+        Self {
+            net,
+            validator: None,
+            observer: Vec::new(),
+            as_institution: None,
+            timeout: Options::default().timeout,
+        }
     }
 
     pub fn network(&self) -> Result<Network, Failure> {

@@ -42,7 +42,8 @@ const SHORT_REPLY_BYTES_MAX: usize = 6 << 20;
 /// Two keys, a seal and a rejoin in each.
 const HANDOFF_PAGE_BYTES_PER_VALIDATOR: usize = REPLY_HANDOFFS_MAX * 192;
 
-pub(crate) type Api = ValidatorClient<InterceptedService<Channel, NamesInstitution>>;
+/// The bare gRPC client of one source.
+pub type Api = ValidatorClient<InterceptedService<Channel, NamesInstitution>>;
 
 /// Adds the header that names the client's institution, if it has one.
 #[derive(Clone)]
@@ -89,8 +90,12 @@ impl Channels {
         }
         let observers = network.observer_numbers().zip(network.observers.clone()).collect();
         let opened = (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect();
-        let is_bic = |bic: &&String| BankNames { bics: vec![bic.to_string()], clearing_ids: Vec::new() }.flaw().is_none();
-        let no_bic = SubmissionError::Inconsistent { reason: "an institution's BIC has 8 or 11 capital letters and digits" };
+        let is_bic = |bic: &&String| {
+            BankNames { bics: vec![bic.to_string()], clearing_ids: Vec::new() }.flaw().is_none()
+        };
+        let no_bic = SubmissionError::Inconsistent {
+            reason: "an institution's BIC has 8 or 11 capital letters and digits",
+        };
         let header = |bic| Some(bic).filter(is_bic).and_then(|its| its.parse().ok()).ok_or(no_bic);
         let institution = NamesInstitution(network.institution.as_ref().map(header).transpose()?);
         Ok(Self { chain, observers, tls, institution, runtime: Handle::current(), opened }.into())
@@ -140,7 +145,11 @@ impl Channels {
             .connect_with_connector_lazy(service_fn(move |_| dialler.clone().connect()));
         let reply_bytes_max =
             SHORT_REPLY_BYTES_MAX.max(HANDOFF_PAGE_BYTES_PER_VALIDATOR * self.chain.directory.numbers());
-        (ValidatorClient::with_interceptor(channel, self.institution.clone()).max_decoding_message_size(reply_bytes_max), line)
+        (
+            ValidatorClient::with_interceptor(channel, self.institution.clone())
+                .max_decoding_message_size(reply_bytes_max),
+            line,
+        )
     }
 }
 

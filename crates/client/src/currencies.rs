@@ -30,7 +30,8 @@ impl Client {
         let at_founding = &Vec::from_iter(founding.is_empty().then(String::new));
         let ask_codes = |client, link, floor| {
             let at_founding = at_founding.clone();
-            let (codes, is_institution) = (|all: Vec<Currency>| all.into_iter().map(|its| its.code).collect(), self.is_institution());
+            let (codes, is_institution) =
+                (|all: Vec<Currency>| all.into_iter().map(|its| its.code).collect(), self.is_institution());
             ask(client, link, floor).map_ok(move |answer| match answer {
                 Backing::Proof(all) => Backing::Proof(codes(all)),
                 Backing::Word(all) if is_institution => Backing::Word(codes(all)),

@@ -208,7 +208,12 @@ async fn first_from(link: Arc<Link>, time: Timestamp) -> Result<Header, Setback>
     let plain = api.get_height_at(checked_by_client(request));
     let height = Height(link.or_carried(plain, Call::GetHeightAt(request)).await?.height);
     let header = async |height| match link.chain.institution {
-        Some(_) => Ok(link.chain.prove_at(height, &link.offered_finality(height).await?, &link.api).await?.header().clone()),
+        Some(_) => Ok(link
+            .chain
+            .prove_at(height, &link.offered_finality(height).await?, &link.api)
+            .await?
+            .header()
+            .clone()),
         None => block(&link, height).await.map(|its| its.block.header),
     };
     if height == Height(0) || header(height).await?.time < time {

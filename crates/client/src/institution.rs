@@ -36,7 +36,11 @@ pub enum LineProof {
 impl LineProof {
     pub(crate) fn whole(self) -> Result<ProvedLine, Error> {
         let detail = "its submission has others' lines, which an institution cannot read".into();
-        if let Self::Whole(line) = self { Ok(line) } else { Err(Error::Refused { cause: Cause::Unauthorised, detail }) }
+        if let Self::Whole(line) = self {
+            Ok(line)
+        } else {
+            Err(Error::Refused { cause: Cause::Unauthorised, detail })
+        }
     }
 }
 
@@ -48,7 +52,8 @@ impl Client {
 
     /// The latest open record of the client's institution.
     pub async fn own_record(&self) -> Result<(InstitutionId, Institution), Error> {
-        let (bic, registry) = (self.network().institution.as_deref().unwrap_or_default(), self.registry().await?);
+        let (bic, registry) =
+            (self.network().institution.as_deref().unwrap_or_default(), self.registry().await?);
         // A sponsor may be about to open it, or to repeat an opening that a loss has undone.
         let unknown = || Error::Unavailable { detail: format!("no open record has the BIC {bic:?}") };
         let (id, record) = registry.named(bic).filter(|(_, its)| its.is_open()).ok_or_else(unknown)?;
@@ -61,7 +66,11 @@ impl Client {
             return Ok(known);
         }
         let (id, Institution { opened, accounts_since, .. }) = self.own_record().await?;
-        let opened = Opened { id, at: opened.expect("it is open"), accounts_since: accounts_since.unwrap_or_default() };
+        let opened = Opened {
+            id,
+            at: opened.expect("it is open"),
+            accounts_since: accounts_since.unwrap_or_default(),
+        };
         if !self.has_news(asking) {
             *self.shared.opened.lock() = Some((generation, opened));
         }
@@ -129,14 +138,17 @@ impl Client {
         span: RangeInclusive<Height>,
         mut each: impl FnMut(Movement),
     ) -> Result<(), Error> {
-        let (mut next, last) = ((*span.start()).max(self.accounts_since().await?).max(Height(1)), *span.end());
+        let (mut next, last) =
+            ((*span.start()).max(self.accounts_since().await?).max(Height(1)), *span.end());
         let asking = self.asking();
         while next <= last {
             for (header, rows) in self.standing(None, || self.rows_page(None, next..=last)).await?.1 {
                 if self.has_news(asking) {
                     return Err(crate::movements::recovered());
                 }
-                let is_wanted = |row: &&InstitutionRow| row.notice == 0 && row.accounts.iter().any(|its| holder.may_have(*its));
+                let is_wanted = |row: &&InstitutionRow| {
+                    row.notice == 0 && row.accounts.iter().any(|its| holder.may_have(*its))
+                };
                 rows.iter().filter(is_wanted).for_each(|row| each(Movement::of(row, &header)));
                 next = header.height.next();
             }
@@ -176,14 +188,18 @@ async fn ask_line(client: Client, link: Arc<Link>, height: Height, index: u32) -
             let proved = link.chain.prove_decoded(finality, &link.api).await?;
             let receipt = Confirmation::check(link.validator, inclusion, &proved)?;
             let lines = receipt.entry().submission.content.lines().count() as u32;
-            let position = index.checked_sub(receipt.index()).filter(|its| *its < lines && receipt.height() == height);
+            let position =
+                index.checked_sub(receipt.index()).filter(|its| *its < lines && receipt.height() == height);
             Ok(LineProof::Whole(ProvedLine { position: position.ok_or_else(other)?, receipt }))
         }
         line_reply::Proof::LineReceipt(bytes) => {
             let receipt: LineReceipt = decode(&bytes)?;
             let sealed = link.chain.prove_at(height, &encode(&receipt.finality), &link.api).await?;
-            let receipt = Some(receipt).filter(|its| (its.height, its.index()) == (height, index)).ok_or_else(other)?;
-            Ok(LineProof::OneOfMany(client.pedigree(sealed.header().epoch).renew(receipt, &sealed.finality)?.into()))
+            let receipt =
+                Some(receipt).filter(|its| (its.height, its.index()) == (height, index)).ok_or_else(other)?;
+            Ok(LineProof::OneOfMany(
+                client.pedigree(sealed.header().epoch).renew(receipt, &sealed.finality)?.into(),
+            ))
         }
     }
 }

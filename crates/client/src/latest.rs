@@ -84,7 +84,11 @@ impl Client {
 
     /// As [`Self::recent_account`], but it also takes the word that there is no such account, if that speaks of block `floor`
     /// or a later one. To an institution, that is so of every account but its own.
-    pub async fn recent_account_if_any(&self, id: AccountId, floor: Height) -> Result<(Height, Option<Account>), Error> {
+    pub async fn recent_account_if_any(
+        &self,
+        id: AccountId,
+        floor: Height,
+    ) -> Result<(Height, Option<Account>), Error> {
         let ask = |client, ids| request_word(client, ids, true);
         let word = self.shared.latest.recent.join(self, self.preferred_for(&[id]), &[id], ask).await?;
         if word.account(id).is_some() || word.height >= floor.max(Height(1)) {

@@ -95,7 +95,7 @@ mod word;
 pub use accounts::{Accounts, Proofs};
 pub use bookmark::Bookmark;
 pub use chain::decision_in;
-pub use channel::check_address;
+pub use channel::{Api, check_address};
 pub use checkpoint::{checkpoint_text, read_checkpoint};
 pub use client::{Client, Options, now};
 pub use clocks::{ClockObstacle, Clocks};

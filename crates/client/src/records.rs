@@ -98,7 +98,8 @@ pub(crate) async fn ask(
 ) -> Result<Records, Setback> {
     let challenge = Challenge::new();
     let deal = deal.filter(|_| client.is_institution()).map(|its| encode(its).into()).unwrap_or_default();
-    let request = HoldsRequest { ids: ids.iter().flat_map(|id| id.0).collect(), nonce: challenge.nonce(), deal };
+    let request =
+        HoldsRequest { ids: ids.iter().flat_map(|id| id.0).collect(), nonce: challenge.nonce(), deal };
     let HoldsReply { block, proofs, end, records, labels } =
         link.signed_if_possible(link.api.clone().get_holds(request.clone()), Call::GetHolds(request)).await?;
     if if client.is_institution() { &records } else { &proofs }.len() != ids.len() {
@@ -107,9 +108,15 @@ pub(crate) async fn ask(
     let header = challenge.check(client, link, &block.unwrap_or_default(), floor).await?;
     if client.is_institution() {
         let proved = records.iter().map(|its| unless_empty(its)).collect::<Result<_, _>>()?;
-        return Ok(Records { time: header.time, proved, end: unless_empty(&end)?, labels: unless_empty(&labels)? });
+        return Ok(Records {
+            time: header.time,
+            proved,
+            end: unless_empty(&end)?,
+            labels: unless_empty(&labels)?,
+        });
     }
-    let mut proofs = proofs.iter().map(|its| unless_empty::<HoldProof>(its)).collect::<Result<Vec<_>, Setback>>()?;
+    let mut proofs =
+        proofs.iter().map(|its| unless_empty::<HoldProof>(its)).collect::<Result<Vec<_>, Setback>>()?;
     let of_labels = (ids.get(1) == Some(&labels_id(ids[0]))).then(|| proofs[1].take());
     let check =
         |(id, proof): (_, &Option<HoldProof>)| proof.as_ref().map(|its| its.check(id, &header)).transpose();
@@ -167,7 +174,9 @@ impl Client {
         if self.is_institution() {
             let (header, rows) = self.rows_at(height).await?;
             let is_it = |its: &&InstitutionRow| {
-                its.hold(&header) == Some(id) && its.outcome.is_success() && wanted(its.line.as_ref(), its.outcome)
+                its.hold(&header) == Some(id)
+                    && its.outcome.is_success()
+                    && wanted(its.line.as_ref(), its.outcome)
             };
             let Some(row) = rows.iter().find(is_it) else { return Ok(None) };
             return self.line_at(height, row.index).await;

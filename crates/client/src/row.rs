@@ -57,11 +57,23 @@ impl Row {
         wanted: impl Fn(AccountId) -> bool,
     ) -> Vec<Self> {
         let Some(notice) = row.notice() else {
-            return Movement::of(row, header).rows(|its| wanted(its) && row.accounts.contains(&its)).collect();
+            return Movement::of(row, header)
+                .rows(|its| wanted(its) && row.accounts.contains(&its))
+                .collect();
         };
         let (&Header { height, time, .. }, &InstitutionRow { index, id, outcome, .. }) = (header, row);
         let (line, order) = (row.line.clone(), Some(notice.operation));
-        Vec::from_iter(notice.effect(wanted).map(|effect| Self { height, time, index, id, line, outcome, hold: None, effect, order }))
+        Vec::from_iter(notice.effect(wanted).map(|effect| Self {
+            height,
+            time,
+            index,
+            id,
+            line,
+            outcome,
+            hold: None,
+            effect,
+            order,
+        }))
     }
 
     /// Those that a statement shows for a block of this `version`. The statements of past periods must not change, so before

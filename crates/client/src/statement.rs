@@ -147,7 +147,9 @@ impl Client {
         let opening = Holdings { time: since, height: first, accounts: at_start };
         let closing = Holdings { time: until, height: last, accounts: at_end };
         let source = match self.is_institution() {
-            true => Source::Institution(self.feed(holder, first.next(), Some(last), Some(self.bookmark(first).await?)).await?.into()),
+            true => Source::Institution(
+                self.feed(holder, first.next(), Some(last), Some(self.bookmark(first).await?)).await?.into(),
+            ),
             false => Source::Pages(Pages::new(self, holder, first.next()..=last).into()),
         };
         let source = Some((self.clone(), asking, source));
@@ -157,10 +159,12 @@ impl Client {
     /// The holder's accounts below this number exist at `height`. An institution cannot count the others.
     async fn existing_count(&self, holder: Holder, height: Height) -> Result<u32, Error> {
         match holder {
-            Holder::Account(account) if self.is_institution() => match self.account(account, Some(height)).await {
-                Err(error) if error.is_refusal(Cause::NotFound) => Ok(0),
-                read => read.map(|_| ACCOUNTS_MAX),
-            },
+            Holder::Account(account) if self.is_institution() => {
+                match self.account(account, Some(height)).await {
+                    Err(error) if error.is_refusal(Cause::NotFound) => Ok(0),
+                    read => read.map(|_| ACCOUNTS_MAX),
+                }
+            }
             _ if self.is_institution() => Ok(0),
             _ => self.account_count(height).await,
         }

@@ -2,8 +2,8 @@
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::os::unix::fs::PermissionsExt;
-use std::sync::Arc;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::io::Errno;
 use switchyard_client::{FileError, Network};
@@ -157,13 +157,23 @@ impl TlsFiles {
         .map(|[first, second]| Ok([first?, second?]))
     }
 
-    pub fn parse(&self, roster: &Roster, suspended: ValidatorSet, institutions: &Arc<InstitutionClients>) -> Result<Tls, NodeError> {
+    pub fn parse(
+        &self,
+        roster: &Roster,
+        suspended: ValidatorSet,
+        institutions: &Arc<InstitutionClients>,
+    ) -> Result<Tls, NodeError> {
         let posted = |is_suspended| {
             let records =
                 roster.contacts.iter().filter(move |(its, _)| suspended.contains(**its) == is_suspended);
             records.flat_map(|(_, its)| its.client_certificates.iter().flatten()).map(|its| its.0)
         };
         let [[certificate, key], [writers, readers]] = &self.0;
-        Ok(Tls::admitting([certificate, key, writers, readers], posted(false), posted(true), institutions.clone())?)
+        Ok(Tls::admitting(
+            [certificate, key, writers, readers],
+            posted(false),
+            posted(true),
+            institutions.clone(),
+        )?)
     }
 }

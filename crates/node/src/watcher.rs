@@ -55,7 +55,9 @@ impl Sources {
     /// A loss may have undone a withdrawal or a change of sponsor, so an institution waits for its sponsor and the overseer.
     fn admitted(&self, registry: &Registry, roster: &Roster, suspended: ValidatorSet) -> InstitutionClients {
         let is_served = |sponsor: ValidatorId| {
-            self.sponsors.as_ref().is_none_or(|own| own.iter().any(|its| *its == sponsor || Some(*its) == roster.keeper(sponsor)))
+            self.sponsors.as_ref().is_none_or(|own| {
+                own.iter().any(|its| *its == sponsor || Some(*its) == roster.keeper(sponsor))
+            })
         };
         let mut clients = InstitutionClients::new();
         for (_, record) in registry.institutions().filter(|_| registry.oversight().awaited().is_none()) {
@@ -83,8 +85,7 @@ impl Live {
             withdrawals: Withdrawals::open(&config.mark_folder)?,
             ..Sources::default()
         };
-        let tls =
-            sources.tls.as_ref().map(|files| sources.parse(files)).transpose()?;
+        let tls = sources.tls.as_ref().map(|files| sources.parse(files)).transpose()?;
         let [peers, listed_peers] = [(); 2].map(|()| watch::Sender::new(config.peers.clone()));
         Ok(Self {
             peers,
@@ -238,9 +239,7 @@ impl Live {
         let sources = &mut *self.sources.lock();
         if let Some((live, mut files)) = self.tls.as_ref().zip(sources.tls.clone()) {
             files.0[place] = pair;
-            live.send_replace(
-                sources.parse(&files).map_err(|error| error.to_string())?,
-            );
+            live.send_replace(sources.parse(&files).map_err(|error| error.to_string())?);
             sources.tls = Some(files);
         }
         Ok(())

@@ -61,7 +61,9 @@ impl Clients {
             {
                 (Role::Restricted, self.restricted.check(&claim)?)
             }
-            Err(CertificateError::UnknownIssuer) if role == Role::Writer && self.institutions.has_posted(own) => {
+            Err(CertificateError::UnknownIssuer)
+                if role == Role::Writer && self.institutions.has_posted(own) =>
+            {
                 (Role::Institution, self.institutions.check(&claim)?)
             }
             validity => (role, validity?),

@@ -67,7 +67,8 @@ impl Entry {
 }
 
 impl OrderNotice {
-    pub const OPERATIONS: [&str; 5] = ["sign_off", "sign_on", "raise_fence", "resume_currency", "open_accounts"];
+    pub const OPERATIONS: [&str; 5] =
+        ["sign_off", "sign_on", "raise_fence", "resume_currency", "open_accounts"];
 
     /// Refused orders have none. Nor have the kinds from before version 3, since the statements of past periods must not change.
     pub fn of(action: &Action, outcomes: &[Outcome]) -> Option<Self> {

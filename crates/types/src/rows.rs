@@ -75,7 +75,10 @@ impl<'a> LineRef<'a> {
 fn each_line(content: &Content, outcomes: &[Outcome], mut visit: impl FnMut(LineRef, Outcome, u8)) {
     match &content.action {
         Action::Transfers(transfers) => {
-            transfers.iter().zip(outcomes).for_each(|(transfer, outcome)| visit(transfer.into(), *outcome, 0));
+            transfers
+                .iter()
+                .zip(outcomes)
+                .for_each(|(transfer, outcome)| visit(transfer.into(), *outcome, 0));
         }
         Action::Lines(lines) => {
             lines.iter().zip(outcomes).for_each(|(line, outcome)| visit(line.as_ref(), *outcome, 0));

@@ -168,6 +168,7 @@ class Reader:
                     self.option(self.string),
                     self.option(lambda: self.list(self.hash)),
                 )
+                o.clients = self.option(lambda: self.list(self.hash))
             case 6:
                 o.institution, o.member, o.key = self.u16(), self.u16(), self.hash()
                 o.currency, o.count = self.u8(), self.u32()

@@ -15,8 +15,8 @@ POSTS, PERIOD, DAY = 24, 600 * SECOND, 86400 * SECOND
 # Each settlement account has its currency, and the time at which another has replaced it.
 Record = namedtuple(
     "Record",
-    "member sponsor bics ids opened accounts adapter certificates fence is_off posts sign_offs",
-    defaults=(None, (), "", (), 0, False, 0, 0),
+    "member sponsor bics ids opened accounts adapter certificates clients since fence is_off posts sign_offs",
+    defaults=(None, (), "", (), (), None, 0, False, 0, 0),
 )
 
 
@@ -31,6 +31,7 @@ def record_bytes(x: Record) -> bytes:
     names = [F.many([F.string(name) for name in names]) for names in (x.bics, x.ids)]
     start = F.u16(x.member), F.u16(x.sponsor), *names, option(x.opened and F.u64(x.opened))
     middle = F.many(accounts), F.string(x.adapter), F.many(list(x.certificates))
+    middle += F.many(list(x.clients)), option(None if x.since is None else F.u64(x.since))
     return b"".join((*start, *middle, F.u64(x.fence), F.u8(x.is_off), F.u64(x.posts), F.u64(x.sign_offs)))
 
 
@@ -83,6 +84,8 @@ class Institutions(State):
 
     def take_in(self, o: Parsed) -> str:
         for a in o.accounts:
+            if not self.account(a).institution:
+                self.store(o.institution, self.records[o.institution]._replace(since=0))
             self.change(a, institution=o.institution)
         return "settled"
 
@@ -102,6 +105,7 @@ class Institutions(State):
         x = x._replace(
             accounts=accounts, adapter=o.adapter or x.adapter, certificates=certificates, posts=posts
         )
+        x = x._replace(clients=x.clients if o.clients is None else o.clients)
         if not x.opened:
             if is_restricted:
                 return "frozen"

@@ -13,8 +13,6 @@ class Registry(Institutions):
     def is_stopped(self, a: int, net: int) -> bool:
         """Whether a restriction stops a change of the account's money by this amount."""
         x, record = self.account(a), self.open_record(a)
-        if record and self.carer(record.sponsor) is None:
-            return bool(net)
         targets = (ACCOUNT, a), (INSTITUTION, x.institution), *self.own_targets(x.member) * (not record)
         return bool(net) and any(self.restrictions.get(its, (0, 0))[net > 0] for its in targets)
 
@@ -60,7 +58,10 @@ class Registry(Institutions):
             return "lapsed" if x.opened else self.cannot_adopt(o, x) or self.take_in(o)
         if o.what == 5:
             return self.post_record(o, x, any(its in self.restrictions for its in self.own_targets(x.member)))
-        return self.open_checked(entry, x.member, o.institution)
+        outcome = self.open_checked(entry, x.member, o.institution)
+        if outcome == "opened" and x.since is None:
+            self.store(o.institution, x._replace(since=self.height))
+        return outcome
 
     def registry_mark(self) -> bytes | None:
         """Extension 12 of the header."""

@@ -107,7 +107,7 @@ class State:
         return self.state.get(a) or (RETIRED if a < self.state["count"] else None)
 
     def frozen(self, a: int) -> bool:
-        return (x := self.account(a)).frozen or x.member in self.state["frozen members"]
+        return self.account(a).frozen or self.answers_for(a) in self.state["frozen members"]
 
     def open_record(self, a: int) -> Any:
         x = self.records.get(self.account(a).institution)
@@ -139,7 +139,7 @@ class State:
         x = self.at(a, height) or (RETIRED if a < self.at("count", height) else None)
         return x and {
             **x._asdict(),
-            "frozen": x.frozen or x.member in self.at("frozen members", height),
+            "frozen": x.frozen or (not x.institution and x.member in self.at("frozen members", height)),
             "fence": self.at(("fence", x.key), height) or 0,
         }
 

@@ -91,6 +91,10 @@ class Client(_Signer):
     currencies = blocking(Engine.currencies)
     propose_currency = blocking(Engine.propose_currency)
     resume_currency = blocking(Engine.resume_currency)
+    institutions = blocking(Engine.institutions)
+    restriction = blocking(Engine.restriction)
+    sign_off = blocking(Engine.sign_off)
+    sign_on = blocking(Engine.sign_on)
 
 
 class AsyncClient(_Signer):
@@ -138,3 +142,7 @@ class AsyncClient(_Signer):
     currencies = awaitable(Engine.currencies)
     propose_currency = awaitable(Engine.propose_currency)
     resume_currency = awaitable(Engine.resume_currency)
+    institutions = awaitable(Engine.institutions)
+    restriction = awaitable(Engine.restriction)
+    sign_off = awaitable(Engine.sign_off)
+    sign_on = awaitable(Engine.sign_on)

@@ -25,6 +25,8 @@ class Network:
     """The file in which clients keep the addresses and certificates that members have posted."""
     local: int | None = None
     """The validator that is reached at its listed address, whatever it has posted."""
+    institution: str | None = None
+    """The BIC of the institution for which clients act."""
 
     def __post_init__(self) -> None:
         check_network(self)
@@ -37,3 +39,7 @@ class Network:
     def through(self, *observers: str) -> Self:
         """Sends every read through `observers`. Only payments then connect to validators."""
         return replace(self, observers=observers, reads_from_validators=False)
+
+    def for_institution(self, bic: str) -> Self:
+        """Clients then see only that institution's accounts and lines, as its certificate demands."""
+        return replace(self, institution=bic)

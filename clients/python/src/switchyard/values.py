@@ -19,6 +19,8 @@ class Account:
     held: int = 0
     """What its open holds and deals have reserved."""
     fence: int = 0
+    institution: int | None = None
+    """The number of its institution. Once that is open, its fence counts in place of the key's."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -124,6 +126,24 @@ class Currency:
     issuer: int | None
     supply: int
     paused: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Institution:
+    """The record of a bank that runs no validator."""
+
+    number: int
+    bics: tuple[str, ...]
+    """Each has 11 characters. The first is its permanent id, and the last is today's."""
+    clearing_ids: tuple[str, ...]
+    member: int
+    """The member that its accounts have for life."""
+    sponsor: int
+    accounts: tuple[int, ...]
+    """Today's settlement accounts, of which it has one in each currency."""
+    adapter: str
+    is_open: bool
+    is_signed_off: bool
 
 
 @dataclass(frozen=True, slots=True)

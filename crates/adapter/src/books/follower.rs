@@ -118,7 +118,8 @@ impl Adapter {
             let blocks = self.next_blocks(&mut feed, generation).await?;
             self.awaited.announce(&blocks);
             self.raises.note(&blocks);
-            let mut rows = blocks.iter().flat_map(|block| &block.rows).filter(|_| self.client.is_institution());
+            let mut rows =
+                blocks.iter().flat_map(|block| &block.rows).filter(|_| self.client.is_institution());
             if let Some(opening) = rows.rfind(|row| row.order == Some("open_accounts")) {
                 self.accounts.note_opening(opening.height);
             }

@@ -106,7 +106,8 @@ impl Adapter {
             low = if middle <= high { middle } else { low };
         }
         // A record that has been opened anew may have adopted other accounts, whose earlier lines the index lacks.
-        let is_reopened = self.client.is_institution() && self.client.own_record().await?.1.opened > Some(kept);
+        let is_reopened =
+            self.client.is_institution() && self.client.own_record().await?.1.opened > Some(kept);
         let is_sure = self.can_judge(kept).await? && !is_reopened;
         let loss = self.losses().into_iter().find(|(height, _)| *height > kept).map(|(_, loss)| loss);
         tracing::warn!("a recovery has undone the blocks after block {kept}");

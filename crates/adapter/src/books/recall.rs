@@ -162,7 +162,8 @@ impl Adapter {
             return Ok(None);
         }
         if self.client.is_institution() {
-            let (header, rows) = unless_pruned(self.client.rows_at(height).await)?.ok_or_else(|| pruned(height))?;
+            let (header, rows) =
+                unless_pruned(self.client.rows_at(height).await)?.ok_or_else(|| pruned(height))?;
             let row = rows.iter().find(|its| its.index == index && its.notice().is_none());
             return Ok(row.map(|its| (Movement::of(its, &header).into(), its.is_fenced)));
         }

@@ -30,7 +30,8 @@ struct Books {
 impl Books {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let (index, writer) = Index::open(folder.path(), &Digest::ZERO, (ValidatorId(0), None), HISTORY).unwrap();
+        let (index, writer) =
+            Index::open(folder.path(), &Digest::ZERO, (ValidatorId(0), None), HISTORY).unwrap();
         Self { index, writer, _folder: folder }
     }
 

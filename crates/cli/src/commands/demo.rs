@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use switchyard_client::{Client, Error, HoldAnswer, Options};
+use switchyard_client::{Cause, Client, Error, HoldAnswer, Holder, Movement, Options};
 use switchyard_harness::bench::{Bench, Plan, Progress};
 use switchyard_harness::ports::Host;
 use switchyard_harness::processes::Processes;
@@ -224,6 +224,22 @@ impl Demo {
                 return Err(Failure::refused("wrong", format!("that payment should be {}", expected.name())));
             }
         }
+        self.show_a_banks_view(payee, [to, from]).await
+    }
+
+    async fn show_a_banks_view(&self, bic: &str, [own, rivals]: [AccountId; 2]) -> Result<(), Failure> {
+        let bank = Client::new(self.client.network().clone().for_institution(bic), Default::default())?;
+        let (record, newest) = (bank.own_record().await?.1, bank.latest_header().await?.height);
+        let (mut credits, first) = (0, record.opened.unwrap_or_default().next());
+        let count =
+            |its: Movement| credits += u32::from(its.outcome.is_success() && its.line.transfer.to == own);
+        bank.movements(Holder::Account(own), first..=newest, count).await?;
+        if !bank.account(rivals, None).await.is_err_and(|its| its.is_refusal(Cause::NotFound)) {
+            return Err(Failure::refused("wrong", format!("{bic} should not see account {rivals}")));
+        }
+        say(format!(
+            "{bic} reads {credits} credit(s) in its own feed, and is told that its payer's account {rivals} does not exist."
+        ));
         Ok(())
     }
 

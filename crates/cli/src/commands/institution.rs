@@ -201,7 +201,15 @@ async fn list(client: &Client, only: Option<String>) -> Result<Report, Failure> 
     let (mut text, mut objects) = (String::new(), Vec::<Value>::new());
     for (id, record) in registry.institutions().filter(|(id, _)| wanted.is_none_or(|its| its == *id)) {
         let Institution {
-            member, names, opened, accounts, adapter, adapter_certificates, client_certificates, is_signed_off, ..
+            member,
+            names,
+            opened,
+            accounts,
+            adapter,
+            adapter_certificates,
+            client_certificates,
+            is_signed_off,
+            ..
         } = record;
         let (sponsor, restriction) =
             (roster.keeper(record.sponsor), registry.oversight().of(Target::Institution(id)));

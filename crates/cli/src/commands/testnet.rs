@@ -162,7 +162,8 @@ async fn supervise(
     if enrols {
         let overseer = super::sample_banks::enrol(&client).await?;
         note!(
-            "member {overseer} is the overseer, and `switchyard institution list` shows the enrolled banks"
+            "member {overseer} is the overseer, and `switchyard institution list` shows the enrolled banks. \
+             With --as-institution BIC, a command sees only what that bank may"
         );
     }
     drop(client);

@@ -2,6 +2,7 @@
 
 mod adapter;
 mod audit;
+mod banks;
 mod bench;
 mod checkpoints;
 mod coming_forward;
@@ -23,6 +24,7 @@ mod old_machines;
 mod old_settlements;
 mod overload;
 mod oversight;
+mod privacy;
 mod recovery;
 mod relays;
 mod rolling;

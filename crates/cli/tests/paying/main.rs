@@ -3,6 +3,9 @@
 mod accounts;
 mod adapter;
 mod bad_disks;
+#[allow(dead_code, reason = "the operators' tests use the rest")]
+#[path = "../operating/banks.rs"]
+mod banks;
 mod calendar;
 mod clocks;
 mod conditions;

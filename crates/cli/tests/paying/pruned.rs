@@ -16,7 +16,7 @@ pub fn pruning_net(version: FormatVersion) -> Net {
     start_pruning(Net::write(&spec))
 }
 
-fn start_pruning(mut net: Net) -> Net {
+pub fn start_pruning(mut net: Net) -> Net {
     net.folder.is_miniature = true;
     for validator in 0..4 {
         let config = format!("validator-{validator}/config.toml");

@@ -71,7 +71,9 @@ impl ByRows {
                 } else {
                     trail.extend(client, header, header.hash()).await?
                 };
-                let rows = rows.iter().flat_map(|row| Row::of_institution(row, header, |its| self.holder.may_have(its)));
+                let rows = rows
+                    .iter()
+                    .flat_map(|row| Row::of_institution(row, header, |its| self.holder.may_have(its)));
                 blocks.push(FeedBlock { height: header.height, bookmark, rows: rows.collect() });
             }
             return Ok(blocks);
@@ -103,7 +105,9 @@ impl ByRows {
             }
             return Ok(None);
         }
-        let prefer = waited.filter(|_| self.owed.is_none_or(|owed| owed < place.next)).unwrap_or_else(|| self.draw(client));
+        let prefer = waited
+            .filter(|_| self.owed.is_none_or(|owed| owed < place.next))
+            .unwrap_or_else(|| self.draw(client));
         let (source, page) = client.rows_page(Some(prefer), place.next..=place.until).await?;
         self.source = source.filter(|its| client.network().reads_from_validators || client.is_observer(*its));
         Ok(Some(page))
@@ -117,8 +121,11 @@ impl ByRows {
         if let Some(review) = self.review.take_if(|its| its.is_finished()) {
             self.owed = review.await.ok().flatten();
         }
-        let stands_in = client.observers().next().is_some() && self.source.is_some_and(|its| !client.is_observer(its));
-        if self.owed.is_some_and(|owed| owed >= place.next) || stands_in && rand::random_ratio(1, STAND_IN_REVIEWS) {
+        let stands_in =
+            client.observers().next().is_some() && self.source.is_some_and(|its| !client.is_observer(its));
+        if self.owed.is_some_and(|owed| owed >= place.next)
+            || stands_in && rand::random_ratio(1, STAND_IN_REVIEWS)
+        {
             self.source = Some(self.draw(client));
         }
         let client = client.clone();
@@ -136,7 +143,9 @@ impl ByRows {
         let passed = std::mem::take(&mut self.passed);
         match client.network().reads_from_validators {
             true => client.draw_validator(&passed),
-            false => client.observers_for(client.any_validator()).next().unwrap_or_else(|| client.any_validator()),
+            false => {
+                client.observers_for(client.any_validator()).next().unwrap_or_else(|| client.any_validator())
+            }
         }
     }
 }
@@ -151,8 +160,14 @@ async fn await_page(
     if next <= opened.at {
         return Err(Setback::unreachable("only witnesses show the rows from before the opening"));
     }
-    let (link, asked_at, nonce) = (client.for_bulk().link(source).clone(), Instant::now(), Nonce(rand::random()));
-    let request = RowsRequest { from_height: next.0, until_height: until.0, waits: true, nonce: Bytes::copy_from_slice(&nonce.0) };
+    let (link, asked_at, nonce) =
+        (client.for_bulk().link(source).clone(), Instant::now(), Nonce(rand::random()));
+    let request = RowsRequest {
+        from_height: next.0,
+        until_height: until.0,
+        waits: true,
+        nonce: Bytes::copy_from_slice(&nonce.0),
+    };
     let mut reply = link.api.clone().get_rows(request).await?.into_inner();
     if reply.blocks.is_empty() {
         // A source that answers at once must not keep the feed busy.

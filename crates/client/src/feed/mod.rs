@@ -64,7 +64,9 @@ impl Client {
     ) -> Result<Feed, Error> {
         match holder {
             Holder::Member(member) if self.is_institution() => self.require_own_member(member).await?,
-            Holder::Account(account) if self.is_institution() => self.account(account, None).await.map(drop)?,
+            Holder::Account(account) if self.is_institution() => {
+                self.account(account, None).await.map(drop)?
+            }
             Holder::Member(member) => self.confirm_member(member).await?,
             Holder::Account(account) if account.0 < self.network().genesis.account_count() => {}
             Holder::Account(account) => self.account(account, None).await.map(drop)?,

@@ -162,7 +162,13 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
     let reserve = Reserve::lend(written, &tenancy.disks, &founding.genesis, &settings)?;
     tenancy.write_pid_file()?;
     let observer = Observer::new(config, founding.genesis.clone(), client.with_timeout(SOURCE_WAIT_MAX))?;
-    let observer = Observer { archive, writes_archive: options.writes_archive, reserve, sponsors: options.sponsors.clone(), ..observer };
+    let observer = Observer {
+        archive,
+        writes_archive: options.writes_archive,
+        reserve,
+        sponsors: options.sponsors.clone(),
+        ..observer
+    };
     let Observer { config, genesis, monitor, .. } = &observer;
     let (api, http, version) = (config.listen.api, config.listen.http, env!("CARGO_PKG_VERSION"));
     tracing::info!(network = %genesis.id(), name = genesis.name, %api, %http, version, "starting an observer");

@@ -106,7 +106,12 @@ async fn serve_socket(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, rout
 }
 
 /// Returns once the client has been removed, revoked or given another role, or a certificate of its chain has expired.
-async fn lapse(mut admission: Admission, pass: &Pass, chain: &[CertificateDer<'_>], mut tls: watch::Receiver<Tls>) {
+async fn lapse(
+    mut admission: Admission,
+    pass: &Pass,
+    chain: &[CertificateDer<'_>],
+    mut tls: watch::Receiver<Tls>,
+) {
     loop {
         let expiry = async {
             while admission.validity.contains(&now()) {

@@ -26,7 +26,10 @@ impl Pass {
             && tls.borrow().institutions.contains_key(fingerprint)
         {
             let client = subject(certificate);
-            tracing::warn!(client, "an institution's certificate is also admitted as a member's, and so sees everything");
+            tracing::warn!(
+                client,
+                "an institution's certificate is also admitted as a member's, and so sees everything"
+            );
         }
         Self { role, client, institution: OnceLock::new() }
     }
@@ -51,7 +54,8 @@ impl Pass {
         let header = request.headers().get(INSTITUTION_HEADER);
         let named = header.map(|its| AskedFor::new(its.to_str().unwrap_or_default()));
         let is_wide = matches!(self.role, Role::Reader | Role::Writer);
-        let is_own = |its: &AskedFor| self.is_listed_by(its) && self.institution.get_or_init(|| its.clone()) == its;
+        let is_own =
+            |its: &AskedFor| self.is_listed_by(its) && self.institution.get_or_init(|| its.clone()) == its;
         let role = if !is_wide && named.as_ref().is_some_and(is_own) { Role::Institution } else { self.role };
         let is_private = named.is_some() || role == Role::Institution;
         if let Some(named) = named.filter(|its| role != Role::Institution || is_own(its)) {

@@ -45,9 +45,8 @@ pub fn may_ask(call: &Call) -> bool {
         | Call::GetRoster(_)
         | Call::GetAncestry(_)
         | Call::GetStatus(_) => true,
-        Call::ForInstitution(inner) => {
-            Question::call_in(&inner.question).is_some_and(|its| !matches!(its, Call::ForInstitution(_)) && may_ask(&its))
-        }
+        Call::ForInstitution(inner) => Question::call_in(&inner.question)
+            .is_some_and(|its| !matches!(its, Call::ForInstitution(_)) && may_ask(&its)),
         Call::GetBlock(_)
         | Call::GetRows(_)
         | Call::GetLine(_)

@@ -5,8 +5,8 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use switchyard_api::{Cause, DESCRIPTORS, Refusal};
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
+use switchyard_api::{Cause, DESCRIPTORS, Refusal};
 use tokio::net::TcpStream;
 use tonic::Request;
 use tonic::service::Routes;
@@ -35,8 +35,9 @@ pub fn prepare(
     let (reporter, health_service) = health_reporter();
     let service = || Service(context.clone());
     let of_institutions = ValidatorServer::with_interceptor(Private(service()), require_institution);
-    let [members, institutions] = [Routes::new(ValidatorServer::new(service())), Routes::new(of_institutions)]
-        .map(|routes| with_reflection(routes).add_service(health_service.clone()).prepare());
+    let [members, institutions] =
+        [Routes::new(ValidatorServer::new(service())), Routes::new(of_institutions)]
+            .map(|routes| with_reflection(routes).add_service(health_service.clone()).prepare());
     let routes = Services { members, institutions };
     listener.set_nonblocking(true)?;
     if !address.ip().is_loopback() {

@@ -118,7 +118,10 @@ impl Validator for Service {
     }
 
     async fn get_rows(&self, _: Request<RowsRequest>) -> Reply<RowsReply> {
-        Err(self.0.refusal(Cause::Malformed, format!("name an institution in the header {INSTITUTION_HEADER}")).into())
+        Err(self
+            .0
+            .refusal(Cause::Malformed, format!("name an institution in the header {INSTITUTION_HEADER}"))
+            .into())
     }
 
     async fn get_line(&self, request: Request<LineRequest>) -> Reply<LineReply> {

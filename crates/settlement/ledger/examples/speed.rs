@@ -1,5 +1,5 @@
 //! Times the ledger: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART]]]`.
-//! `PART` is `plain`, `night` or `operations`, and without it all run. The loads are timed by processor
+//! `PART` is `plain`, `night`, `operations` or `institutions`, and without it all run. The loads are timed by processor
 //! time, which other programs disturb less than the clock. The three stages have a thread each, as in a validator.
 
 use std::collections::VecDeque;
@@ -212,8 +212,12 @@ impl Driver {
             self.time + Duration::from_secs_f64(load.per_proposal as f64 / load.transfers_per_s as f64);
         let count = load.per_proposal / load.per_submission;
         let submissions = self.submissions(load, count);
+        self.execute(&submissions)
+    }
+
+    fn execute(&mut self, submissions: &[Submission]) -> Duration {
         let batches: Vec<_> = submissions
-            .chunks(count.div_ceil(49))
+            .chunks(submissions.len().div_ceil(49))
             .map(|part| Batch::new(Vec::from_iter(part.iter().map(encode)).concat().into()).unwrap())
             .collect();
         let proposal = Proposal::new(ProposalContent {
@@ -250,6 +254,39 @@ impl Driver {
         );
         self.stages.push([preparing, elapsed, hashing]);
         preparing + elapsed + hashing
+    }
+
+    /// Shares out all accounts, which must be member 0's, among a thousand open institutions.
+    fn enrol(&mut self, test: TestNetwork, generation: Generation) {
+        let (member, each) = (ValidatorId(0), self.ledger.accounts() / 1_000);
+        let motion = RegistryMotion { number: 0, change: RegistryChange::Overseer { member: Some(member) } };
+        let approve = |its| (its, motion.approve(generation, &test.key(TestKey::Operator(its))));
+        let approvals = Committee::new(49).validators().map(approve).collect();
+        let mut orders = vec![RegistryOrder::Move(Approved { motion, approvals }.into())];
+        for (institution, first) in (1..=1_000).map(InstitutionId).zip((0..).map(|its| AccountId(its * each)))
+        {
+            let names =
+                BankNames { bics: vec![format!("BANK{:04}XXX", institution.0)], clearing_ids: Vec::new() };
+            let post = InstitutionPost {
+                accounts: vec![first],
+                adapter: Some("https://bank".into()),
+                ..Default::default()
+            };
+            orders.extend([
+                RegistryOrder::Enrol { member, names },
+                RegistryOrder::Adopt { institution, runs: vec![(first, each)] },
+                RegistryOrder::Post { institution, post },
+            ]);
+        }
+        let key = test.key(TestKey::Operator(member)).public_key();
+        for order in orders {
+            let (id, action) = (
+                SubmissionId::new(self.time, &self.random.random()),
+                Action::Member { member, order: order.into() },
+            );
+            let content = Content { id, terms: self.terms, name: None, action };
+            self.execute(&[Submission { key, signature: Signature([0; 64]), content }]);
+        }
     }
 
     fn run(&mut self, load: &Load) {
@@ -344,6 +381,21 @@ fn compare_operations(start: impl Fn() -> Driver) {
     }
 }
 
+/// The night without institutions and with them, in turns as above.
+fn compare_institutions(mut sides: [Driver; 2]) {
+    let steps = NIGHT.transfers_per_s / NIGHT.per_proposal;
+    for _ in 0..NIGHT.seconds {
+        sides.iter_mut().for_each(|driver| (0..steps).for_each(|_| _ = driver.step(&NIGHT)));
+    }
+    for (driver, name) in sides.iter().zip(["without institutions", "with 1,000 institutions"]) {
+        let (seconds, timed) =
+            (NIGHT.seconds / 5, driver.stages.iter().rev().take(steps * NIGHT.seconds / 5));
+        let cores = [0, 1, 2]
+            .map(|stage| timed.clone().map(|its| its[stage].as_secs_f64()).sum::<f64>() / seconds as f64);
+        println!("night {name}: {cores:.3?} cores to prepare, decide and hash");
+    }
+}
+
 fn main() {
     let number = |place| std::env::args().nth(place).map(|text| text.parse().expect("a number"));
     let accounts = number(1).unwrap_or(2_000_000);
@@ -388,8 +440,16 @@ fn main() {
         println!("head {}", driver.ledger.certified().hash());
         driver.read("at night, 16 blocks back", Height(driver.ledger.certified().height.0 - 16));
     }
+    drop(driver);
+    if runs("institutions") {
+        let accounts =
+            || genesis.test_accounts((0..).map(key_of)).map(|its| Account { member: ValidatorId(0), ..its });
+        let [plain, mut enrolled] =
+            [(); 2].map(|()| Driver { ledger: Ledger::new(&genesis, accounts()), ..start() });
+        enrolled.enrol(test, epochs.generation());
+        compare_institutions([plain, enrolled]);
+    }
     if runs("operations") {
-        drop(driver);
         compare_operations(start);
     }
 }

@@ -23,12 +23,21 @@ struct OpenBlock {
 
 impl OpenBlock {
     /// The roots of a block that `is_known` are taken on trust.
-    fn after(parent: &Header, time: Timestamp, state: &mut State, prepared: &Prepared, is_known: bool) -> Self {
+    fn after(
+        parent: &Header,
+        time: Timestamp,
+        state: &mut State,
+        prepared: &Prepared,
+        is_known: bool,
+    ) -> Self {
         let stamp = Stamp { height: parent.height.next(), time };
         state.forget_ids(stamp.time);
         state.forget_holds(stamp.time);
         let has_rows = !is_known && state.registry().institutions().any(|(_, its)| its.is_open());
-        Self { stamp, entries: Entries::with_capacity(prepared.submissions().min(BLOCK_TRANSFERS_MAX), has_rows) }
+        Self {
+            stamp,
+            entries: Entries::with_capacity(prepared.submissions().min(BLOCK_TRANSFERS_MAX), has_rows),
+        }
     }
 }
 
@@ -127,7 +136,11 @@ impl<'a> Cutter<'a> {
                 let submission = release.submission(self.block.stamp.time, self.state.generation());
                 let line = submission.content.lines().next().expect("a release has a line");
                 self.state.settle(line, Ok(Outcome::Released));
-                self.block.entries.note_owners(&submission.content, &[Outcome::Released], &self.state.accounts);
+                self.block.entries.note_owners(
+                    &submission.content,
+                    &[Outcome::Released],
+                    &self.state.accounts,
+                );
                 self.block.entries.release(submission);
                 self.execution.releases.push(release);
             }

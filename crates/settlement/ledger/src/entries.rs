@@ -20,7 +20,12 @@ pub struct Entries {
 impl Entries {
     pub fn with_capacity(submissions: usize, has_rows: bool) -> Self {
         let (included, outcomes) = (Vec::with_capacity(submissions), Vec::with_capacity(2 * submissions));
-        Self { included, outcomes, releases: Vec::new(), owners: has_rows.then(|| Vec::with_capacity(4 * submissions)) }
+        Self {
+            included,
+            outcomes,
+            releases: Vec::new(),
+            owners: has_rows.then(|| Vec::with_capacity(4 * submissions)),
+        }
     }
 
     pub fn count(&self) -> u32 {
@@ -44,22 +49,29 @@ impl Entries {
     #[inline]
     pub fn note_owners(&mut self, content: &Content, outcomes: &[Outcome], accounts: &Accounts) {
         if let Some(owners) = &mut self.owners {
-            each_concerned(content, outcomes, |its| owners.push(accounts.holder(its).and_then(|its| its.institution)));
+            each_concerned(content, outcomes, |its| {
+                owners.push(accounts.holder(its).and_then(|its| its.institution))
+            });
         }
     }
 
     pub fn tree(&self, proposal: &Prepared) -> MerkleTree {
         let mut leaves = Leaves::default();
-        self.each(proposal, |submission, encoding, index, outcomes| leaves.push(submission, encoding, index, outcomes));
+        self.each(proposal, |submission, encoding, index, outcomes| {
+            leaves.push(submission, encoding, index, outcomes)
+        });
         leaves.into_tree()
     }
 
     /// `registry` is as the block at `height` leaves it.
     pub fn rows(&self, proposal: &Prepared, registry: &Registry, height: Height) -> Option<RowsMark> {
         let (mut owners, has_rows) = (self.owners.as_ref()?.iter(), registry.with_rows_at(height));
-        let mut next = |_| owners.next().expect("each has been noted").filter(|its| has_rows[usize::from(its.0)]);
+        let mut next =
+            |_| owners.next().expect("each has been noted").filter(|its| has_rows[usize::from(its.0)]);
         let mut rows = BlockRows::default();
-        self.each(proposal, |submission, _, index, outcomes| rows.push(submission, index, outcomes, &mut next));
+        self.each(proposal, |submission, _, index, outcomes| {
+            rows.push(submission, index, outcomes, &mut next)
+        });
         Some(rows.into_tree(has_rows.len() as u16 - 1).mark())
     }
 

@@ -88,7 +88,9 @@ impl Draft {
         version.header.parent = parent.hash;
         parent.peaks.add_parent_of(&mut version.header);
         version.outline.added.peaks = parent.peaks.clone();
-        if let Some(mark) = entries.rows(&proposal, &version.outline.added.members.registry, version.header.height) {
+        if let Some(mark) =
+            entries.rows(&proposal, &version.outline.added.members.registry, version.header.height)
+        {
             version.header.set_rows(&mark);
         }
         let (summary, mut tree) = (version.summarise(), None);

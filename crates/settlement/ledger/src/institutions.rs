@@ -93,7 +93,11 @@ impl State {
         })
     }
 
-    fn take_in(&mut self, (id, mut record): (InstitutionId, Institution), runs: &[Range<AccountId>]) -> Verdict {
+    fn take_in(
+        &mut self,
+        (id, mut record): (InstitutionId, Institution),
+        runs: &[Range<AccountId>],
+    ) -> Verdict {
         for account in numbers_in(runs) {
             if let Some(holder) = self.accounts.holder(account).filter(|its| its.institution.is_none()) {
                 self.accounts.holders.set(account.0, HolderCell { institution: Some(id), ..holder }.bytes());

@@ -73,13 +73,22 @@ impl Spec {
 
     /// The genesis is written last, so a folder that has one is whole.
     pub fn write(&self, folder: &Path) -> Result<Network, WriteError> {
+        self.write_all(folder, !self.hosts.iter().all(Host::is_loopback))
+    }
+
+    /// The same, but clients need certificates on loopback too.
+    pub fn write_with_tls(&self, folder: &Path) -> Result<Network, WriteError> {
+        self.write_all(folder, true)
+    }
+
+    fn write_all(&self, folder: &Path, has_tls: bool) -> Result<Network, WriteError> {
         let wan = self.wan.as_deref().map(read_wan).transpose()?;
         create_folder(folder)?;
         if let Some(text) = wan {
             write_file(&folder.join(WAN_FILE), text, Placement::Replace)?;
         }
         let mut network = Network::new(self.genesis(), self.hosts.iter().map(Host::addresses).collect());
-        if !self.hosts.iter().all(Host::is_loopback) {
+        if has_tls {
             network.tls = Some(self.write_credentials(folder)?);
         }
         for validator in network.committee().validators() {

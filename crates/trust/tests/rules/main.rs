@@ -85,7 +85,12 @@ fn list(text: &str) -> TrustList {
 
 fn role(writers: &str, readers: &str, chain: &[&Certificate]) -> Result<Role, CertificateError> {
     let chain: Vec<_> = chain.iter().map(|certificate| certificate.der().clone()).collect();
-    let clients = Clients { writers: list(writers), readers: list(readers), restricted: list(""), institutions: list("") };
+    let clients = Clients {
+        writers: list(writers),
+        readers: list(readers),
+        restricted: list(""),
+        institutions: list(""),
+    };
     clients.admit(&chain[0], &chain[1..], year(NOW)).map(|admission| admission.role)
 }
 
@@ -138,7 +143,8 @@ fn a_client_is_admitted_until_the_first_certificate_of_its_chain_expires() {
         } else {
             (root.pem(), vec![middle.into()])
         };
-        let clients = Clients { writers: list(&file), readers: list(""), restricted: list(""), institutions: list("") };
+        let clients =
+            Clients { writers: list(&file), readers: list(""), restricted: list(""), institutions: list("") };
         assert_eq!(clients.admit(own.der(), &shown, year(NOW) - 1).unwrap().validity.end, year(NOW));
         assert!(matches!(clients.admit(own.der(), &shown, year(NOW)), Err(ExpiredContext { .. })));
     }
@@ -189,7 +195,8 @@ fn an_overdue_revocation_list_stays_in_force_with_a_warning() {
     let clients = Clients {
         writers: list(&(root.pem() + &root.revokes(&[1]))),
         readers: list(""),
-        restricted: list(""), institutions: list(""),
+        restricted: list(""),
+        institutions: list(""),
     };
     assert!(clients.writers.warnings(year(NOW)).is_empty());
     assert!(clients.writers.warnings(year(NOW + 2))[0].contains("a newer one is due"));
@@ -227,7 +234,8 @@ fn a_listed_client_stays_revoked_although_it_spoils_its_certificates_signature()
     *spoiled.last_mut().unwrap() ^= 1;
     for (revoked, verdict) in [(2, Ok(Role::Reader)), (1, Err(Revoked))] {
         let clients = Clients {
-            restricted: list(""), institutions: list(""),
+            restricted: list(""),
+            institutions: list(""),
             writers: list(&(root.pem() + &root.revokes(&[revoked]))),
             readers: list(&client.pem()),
         };
@@ -277,8 +285,12 @@ fn a_list_is_read_however_it_was_saved() {
         [other.as_bytes(), b"Z\xfcrich\n", needed.as_bytes()].concat(),
         format!("# {}\n{needed}", other.replace('\n', "\n# ")).into_bytes(),
     ] {
-        let clients =
-            Clients { writers: TrustList::parse(&file).unwrap(), readers: list(""), restricted: list(""), institutions: list("") };
+        let clients = Clients {
+            writers: TrustList::parse(&file).unwrap(),
+            readers: list(""),
+            restricted: list(""),
+            institutions: list(""),
+        };
         assert!(clients.admit(client.der(), &[], year(NOW)).is_ok(), "{}", String::from_utf8_lossy(&file));
     }
     assert!(list(&format!("# {needed}")).is_empty());
@@ -315,8 +327,10 @@ fn no_cut_or_changed_byte_makes_a_revocation_go_unheeded_in_silence() {
     let changes = (0..revoked.len()).map(|at| format!("{}A{}", &revoked[..at], &revoked[at + 1..]));
     for item in cuts.skip("-----BEGIN ".len()).chain(changes) {
         let Ok(writers) = TrustList::parse((good.clone() + &item).as_bytes()) else { continue };
-        let (warnings, clients) =
-            (writers.warnings(year(NOW)), Clients { writers, readers: list(""), restricted: list(""), institutions: list("") });
+        let (warnings, clients) = (
+            writers.warnings(year(NOW)),
+            Clients { writers, readers: list(""), restricted: list(""), institutions: list("") },
+        );
         assert!(!warnings.is_empty() || clients.admit(client.der(), &[], year(NOW)).is_err(), "{item}");
     }
 }
@@ -359,8 +373,12 @@ fn a_client_falls_with_any_authority_above_it_wherever_each_is_listed() {
                 list(&String::from_iter(own.map(|(_, item)| item.as_str())))
             };
             let posted = is_posted.then(|| switchyard_trust::fingerprint(client.der()));
-            let clients =
-                Clients { writers: file(0).with_posted(posted), readers: file(1), restricted: list(""), institutions: list("") };
+            let clients = Clients {
+                writers: file(0).with_posted(posted),
+                readers: file(1),
+                restricted: list(""),
+                institutions: list(""),
+            };
             let verdict = clients.admit(client.der(), &[], year(NOW));
             assert_eq!(
                 verdict.is_ok(),

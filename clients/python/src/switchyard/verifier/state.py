@@ -79,7 +79,7 @@ def _read_account(reader: Reader, header: Header, account: int) -> Account | Non
         reserve = RESERVES.cell(leaves[2], reserves, link)
         held, link = reserve.uint(8), reserve.uint(4)
     key = KEYS.cell(leaves[-1], keys, link)
-    frozen = bool(flags & FROZEN) or member in header.frozen_members()
+    frozen = bool(flags & FROZEN) or (not institution and member in header.frozen_members())
     return Account(member, key.take(32), balance, frozen, currency, held, key.uint(8), institution)
 
 

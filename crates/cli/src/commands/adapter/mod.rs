@@ -28,7 +28,7 @@ pub struct Args {
     command: Option<Command>,
     #[command(flatten)]
     net: Option<NetOptions>,
-    /// The member whose accounts it serves
+    /// The member whose accounts it serves. With --as-institution, it serves only that one's
     #[arg(long, value_name = "M", required = true)]
     member: Option<ValidatorId>,
     /// The adapter's own folder, with its database and any adapter.toml. It is made if it is missing

@@ -14,7 +14,7 @@ use crate::pruned::{prune_once, pruning_net};
 use crate::{OPENING, balance};
 
 /// It has the keys of only these `accounts`, and whatever else lies in its folder.
-fn launch(folder: &Folder, dir: &str, accounts: &[u32], settings: &str, options: &str) -> Adapter {
+pub fn launch(folder: &Folder, dir: &str, accounts: &[u32], settings: &str, options: &str) -> Adapter {
     let test = switchyard_client::read_genesis(&folder.path("genesis.json")).unwrap().test.unwrap();
     let mut text = format!("instant_seconds = 600\n{settings}\n");
     std::fs::create_dir_all(folder.path(dir)).unwrap();
@@ -52,12 +52,12 @@ fn post(folder: &Folder, bic: &str, account: u32, adapter: &Http) {
         .done();
 }
 
-fn overseen(net: Net) -> Net {
+pub fn overseen(net: Net) -> Net {
     net.folder.run("overseer now --overseer 3").done();
     net
 }
 
-fn by_id(payer: &str, payee: &str, id: &str) -> String {
+pub fn by_id(payer: &str, payee: &str, id: &str) -> String {
     pacs_009(payer, payee, &(element("EndToEndId", id) + &element("TxId", id)))
 }
 

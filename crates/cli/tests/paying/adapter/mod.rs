@@ -20,6 +20,7 @@ mod json;
 mod keys;
 mod messages;
 mod new_keys;
+mod private;
 mod pruned;
 mod rivals;
 mod roles;

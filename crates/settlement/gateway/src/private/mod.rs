@@ -60,7 +60,9 @@ impl Asker {
         let mut known = context.open_records.0.lock().get(bic).copied();
         if known.is_none() {
             let turn = context.turn(&caller, Quota::Other, 1).await?;
-            let read = |context: &Context| Ok(context.sources.reader.ledger().read().live().ok().map(|its| its.registry()));
+            let read = |context: &Context| {
+                Ok(context.sources.reader.ledger().read().live().ok().map(|its| its.registry()))
+            };
             let registry = turn.read(Source::Ledger, read).await?.unwrap_or_default();
             let record = registry.institutions().find(|(_, its)| its.names.bics.iter().any(|its| its == bic));
             known = record.and_then(|(id, its)| Some((id, its.opened?)));
@@ -81,11 +83,13 @@ impl Asker {
         if accounts.is_empty() {
             return Ok(HashSet::default());
         }
-        let turn = self.context.turn(&self.caller, Quota::Other, 1 + accounts.len() / ACCOUNTS_PER_TURN).await?;
+        let turn =
+            self.context.turn(&self.caller, Quota::Other, 1 + accounts.len() / ACCOUNTS_PER_TURN).await?;
         let read = move |context: &Context| {
             context.each_from_ledger(&accounts, |ledger, account| {
                 let certified = ledger.certified().height;
-                let ledger = ledger.live().ok().filter(|_| certified >= needed).ok_or_else(|| behind(certified))?;
+                let ledger =
+                    ledger.live().ok().filter(|_| certified >= needed).ok_or_else(|| behind(certified))?;
                 Ok(Some(*account).filter(|its| ledger.institution_of(*its) == Some(id)))
             })
         };
@@ -102,7 +106,8 @@ impl Asker {
 
     async fn require_own(&self, accounts: impl IntoIterator<Item = Option<u32>>) -> Result<(), Refusal> {
         let foreign = || self.context.refusal(Cause::Unauthorised, FOREIGN);
-        let accounts = accounts.into_iter().map(|its| its.map(AccountId)).collect::<Option<_>>().ok_or_else(foreign)?;
+        let accounts =
+            accounts.into_iter().map(|its| its.map(AccountId)).collect::<Option<_>>().ok_or_else(foreign)?;
         (self.own_by_now(&accounts).await? == accounts).then_some(()).ok_or_else(foreign)
     }
 
@@ -132,8 +137,12 @@ pub struct Screen {
 
 impl Screen {
     /// None unless the `request` is an institution's.
-    pub fn of<T>(context: &Arc<Context>, request: &Request<T>) -> impl Future<Output = Result<Option<Self>, Refusal>> + use<T> {
-        let (context, caller, asked_for) = (context.clone(), caller(request), request.extensions().get::<AskedFor>().cloned());
+    pub fn of<T>(
+        context: &Arc<Context>,
+        request: &Request<T>,
+    ) -> impl Future<Output = Result<Option<Self>, Refusal>> + use<T> {
+        let (context, caller, asked_for) =
+            (context.clone(), caller(request), request.extensions().get::<AskedFor>().cloned());
         async move {
             let Some(AskedFor(bic)) = asked_for else { return Ok(None) };
             Ok(Some(Self { asker: Asker::named(&context, caller, &bic).await?, own: HashSet::default() }))

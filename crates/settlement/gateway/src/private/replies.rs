@@ -13,7 +13,11 @@ const OWN_ENCODING: &str = "this gateway has encoded it";
 const READINESS: [&str; 7] =
     ["phase", "quorum", "voters", "network_time", "wall_time", "awaits_clocks", "doubts_time"];
 
-pub async fn accounts(asker: &Asker, asked: &AccountsRequest, all: AccountsReply) -> Result<AccountsReply, Refusal> {
+pub async fn accounts(
+    asker: &Asker,
+    asked: &AccountsRequest,
+    all: AccountsReply,
+) -> Result<AccountsReply, Refusal> {
     let (height, ids) = (Height(all.height), asked.accounts.iter().copied().map(AccountId));
     let own = asker.own_among(ids.clone(), height).await?;
     let shown = |(id, state): (_, AccountState)| match own.contains(&id) && !state.missing {
@@ -24,12 +28,19 @@ pub async fn accounts(asker: &Asker, asked: &AccountsRequest, all: AccountsReply
     let accounts = ids.zip(all.accounts).map(shown).collect::<Result<_, _>>()?;
     let has_header = !asked.without_proofs && height > Height(0);
     let finality = if has_header { finality(&asker.context, height).await? } else { Bytes::new() };
-    Ok(AccountsReply { height: height.0, accounts, finality, freshness: all.freshness, ..AccountsReply::default() })
+    Ok(AccountsReply {
+        height: height.0,
+        accounts,
+        finality,
+        freshness: all.freshness,
+        ..AccountsReply::default()
+    })
 }
 
 /// A key that the institution shares, or shared before it adopted an account, may have signed for others too.
 pub async fn receipt(asker: &Asker, reply: ReceiptReply) -> Result<ReceiptReply, Refusal> {
-    let Inclusion { height, entry, .. } = borsh::from_slice::<Receipt>(&reply.receipt).expect(OWN_ENCODING).inclusion;
+    let Inclusion { height, entry, .. } =
+        borsh::from_slice::<Receipt>(&reply.receipt).expect(OWN_ENCODING).inclusion;
     match asker.has_made(&entry.submission.content, height).await? {
         true => Ok(reply),
         false => Err(asker.context.refusal(
@@ -40,7 +51,11 @@ pub async fn receipt(asker: &Asker, reply: ReceiptReply) -> Result<ReceiptReply,
 }
 
 /// The `reply` has proofs.
-pub async fn outcomes(asker: &Asker, reply: OutcomesReply, with_proofs: bool) -> Result<OutcomesReply, Refusal> {
+pub async fn outcomes(
+    asker: &Asker,
+    reply: OutcomesReply,
+    with_proofs: bool,
+) -> Result<OutcomesReply, Refusal> {
     let entry = |its: &Finding| borsh::from_slice::<Inclusion>(&its.inclusion).ok().map(|its| its.entry);
     let entries = Vec::from_iter(reply.findings.iter().map(entry));
     let actors = |entry: &Entry| super::actors_of(&entry.submission.content).unwrap_or_default();
@@ -102,8 +117,12 @@ pub async fn holds(asker: &Asker, asked: &HoldsRequest, all: HoldsReply) -> Resu
 /// A summary has the number of accounts, and roots that can be guessed.
 pub fn currencies(CurrenciesReply { block, proof }: CurrenciesReply) -> CurrenciesReply {
     let CurrenciesProof { currencies, .. } = borsh::from_slice(&proof).expect(OWN_ENCODING);
-    let summary =
-        StateSummary { accounts: 0, tables: Default::default(), currencies: Digest::ZERO, rest: Digest::ZERO };
+    let summary = StateSummary {
+        accounts: 0,
+        tables: Default::default(),
+        currencies: Digest::ZERO,
+        rest: Digest::ZERO,
+    };
     CurrenciesReply { block, proof: encode(&CurrenciesProof { summary, currencies }).into() }
 }
 
@@ -116,11 +135,23 @@ pub fn status(all: StatusReply) -> StatusReply {
     };
     let engine_json = serde_json::from_str(&engine_json).map(readiness).unwrap_or_default();
     let problems = all.problems.first().map(|_| "it is not ready".into()).into_iter().collect();
-    StatusReply { validator, network, version, height, oldest_height, hung, engine_json, problems, ..StatusReply::default() }
+    StatusReply {
+        validator,
+        network,
+        version,
+        height,
+        oldest_height,
+        hung,
+        engine_json,
+        problems,
+        ..StatusReply::default()
+    }
 }
 
 pub async fn line(asker: &Asker, asked: LineRequest, reply: LineReply) -> Result<LineReply, Refusal> {
-    let Some(line_reply::Proof::Receipt(bytes)) = &reply.proof else { unreachable!("a member gets a receipt") };
+    let Some(line_reply::Proof::Receipt(bytes)) = &reply.proof else {
+        unreachable!("a member gets a receipt")
+    };
     let receipt: Receipt = borsh::from_slice(bytes).expect(OWN_ENCODING);
     let Inclusion { height, entry: Entry { submission, index, outcomes }, .. } = &receipt.inclusion;
     let number = asked.index - index;
@@ -132,6 +163,10 @@ pub async fn line(asker: &Asker, asked: LineRequest, reply: LineReply) -> Result
     if outcomes.len() == 1 || asker.has_made(&submission.content, *height).await? {
         return Ok(reply);
     }
-    let old = || asker.context.refusal(Cause::Unauthorised, "a receipt from before version 3 would show others' lines");
-    Ok(LineReply { proof: Some(line_reply::Proof::LineReceipt(encode(&receipt.of_line(number).ok_or_else(old)?).into())) })
+    let old = || {
+        asker.context.refusal(Cause::Unauthorised, "a receipt from before version 3 would show others' lines")
+    };
+    Ok(LineReply {
+        proof: Some(line_reply::Proof::LineReceipt(encode(&receipt.of_line(number).ok_or_else(old)?).into())),
+    })
 }

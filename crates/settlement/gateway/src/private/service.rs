@@ -18,7 +18,11 @@ impl Private {
 
     /// For a call that would show others' accounts or lines.
     fn nothing<T>(&self) -> Reply<T> {
-        Err(self.0.0.refusal(Cause::Unauthorised, "an institution cannot make this call, which is for members").into())
+        Err(self
+            .0
+            .0
+            .refusal(Cause::Unauthorised, "an institution cannot make this call, which is for members")
+            .into())
     }
 }
 

@@ -309,9 +309,11 @@ mod tests {
     #[test]
     fn the_manual_counts_all_that_clients_and_peers_can_fill_beyond_the_buffer_cap() {
         let manual = include_str!("../../../../../docs/operations/running.md");
-        for bytes in
-            [CACHED_OUTCOMES_BYTES_MAX + CACHED_ENTRIES_BYTES_MAX, crate::limits::ERRAND_REPLIES_BYTES_MAX, crate::limits::CACHED_ROWS_BYTES_MAX]
-        {
+        for bytes in [
+            CACHED_OUTCOMES_BYTES_MAX + CACHED_ENTRIES_BYTES_MAX,
+            crate::limits::ERRAND_REPLIES_BYTES_MAX,
+            crate::limits::CACHED_ROWS_BYTES_MAX,
+        ] {
             assert!(manual.contains(&format!("| {} MiB", bytes >> 20)));
         }
     }

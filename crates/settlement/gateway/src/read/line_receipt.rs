@@ -13,7 +13,11 @@ use crate::stored::NO_ROOM_FOR_RECEIPT;
 /// It may load a block, so it counts as this many reads.
 const LINE_TURNS: usize = 4;
 
-pub async fn line_receipt(context: &Arc<Context>, caller: &Caller, request: LineRequest) -> Result<LineReply, Refusal> {
+pub async fn line_receipt(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: LineRequest,
+) -> Result<LineReply, Refusal> {
     let (turn, height) = (context.turn(caller, Quota::Receipts, LINE_TURNS).await?, Height(request.height));
     if height == Height(0) {
         return Err(no_line(request));

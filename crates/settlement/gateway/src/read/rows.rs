@@ -71,26 +71,33 @@ async fn page(asker: &Asker, request: &RowsRequest) -> Result<RowsReply, Refusal
     let until = until.min(Height(first.0.saturating_add(REPLY_ROWS_BLOCKS_MAX - 1)));
     let last = if first <= opened { until.min(opened) } else { until.min(context.view.height()).max(first) };
     context.require(last)?;
-    let (mut reply, mut loaded, mut held, mut rows_bytes) = (RowsReply::default(), Vec::new(), caller.charge(0), 0);
+    let (mut reply, mut loaded, mut held, mut rows_bytes) =
+        (RowsReply::default(), Vec::new(), caller.charge(0), 0);
     let mut covered = Height(0);
     for height in (first.0..=last.0).map(Height) {
         let is_wanted = |its: &&Arc<Split>| its.height == height;
         if !loaded.iter().any(|its| is_wanted(&its)) {
             loaded = turn.split(height, (height <= opened).then_some(id)).await?;
         }
-        let Split { header, tree, finality, .. } = &**loaded.iter().find(is_wanted).ok_or_else(|| at_odds(height))?;
+        let Split { header, tree, finality, .. } =
+            &**loaded.iter().find(is_wanted).ok_or_else(|| at_odds(height))?;
         let (rows, proof) = tree.rows_of(id);
         let proof = if height > opened { encode(&proof).into() } else { Bytes::new() };
         let block = RowsOfBlock { header: header.clone(), rows: Bytes::copy_from_slice(rows), proof };
         held.set(held.bytes() + block.encoded_len());
         reply.blocks.push(block);
-        (reply.finality, covered, rows_bytes) = (finality.bytes.clone(), finality.first, rows_bytes + rows.len());
+        (reply.finality, covered, rows_bytes) =
+            (finality.bytes.clone(), finality.first, rows_bytes + rows.len());
         if rows_bytes >= ROWS_BYTES_AMPLE {
             break;
         }
     }
     if first > opened {
-        reply.blocks.iter_mut().skip(covered.0.saturating_sub(first.0) as usize).for_each(|its| its.header.clear());
+        reply
+            .blocks
+            .iter_mut()
+            .skip(covered.0.saturating_sub(first.0) as usize)
+            .for_each(|its| its.header.clear());
     }
     context.turns.line.admit(held.bytes()).await;
     Ok(reply)
@@ -114,7 +121,11 @@ impl Turn<'_> {
         }
         let blocks = self.context.read(Source::Lookup, split).await?;
         for block in &blocks {
-            let _gone = cache.blocks.lock().insert(block.height, block.clone(), block.tree.bytes() + block.finality.bytes.len());
+            let _gone = cache.blocks.lock().insert(
+                block.height,
+                block.clone(),
+                block.tree.bytes() + block.finality.bytes.len(),
+            );
         }
         Ok(blocks)
     }
@@ -133,12 +144,18 @@ fn split(context: &Context, first: Height, alone: Option<InstitutionId>) -> Resu
     blocks.retain(|its| its.header.height == first || its.header.height > first && alone.is_none());
     let split = |Block { header, entries }: Block| {
         let (height, mut accounts, mut owners) = (header.height, Vec::new(), Vec::new());
-        entries.iter().for_each(|its| each_concerned(&its.submission.content, &its.outcomes, |its| accounts.push(its)));
+        entries
+            .iter()
+            .for_each(|its| each_concerned(&its.submission.content, &its.outcomes, |its| accounts.push(its)));
         let read = |accounts: Vec<AccountId>| {
             context.sources.reader.with_ledger(move |ledger| {
                 let certified = ledger.certified().height;
-                let ledger = ledger.live().ok().filter(|_| certified >= height).ok_or_else(|| behind(certified))?;
-                Ok::<_, Refusal>((Vec::from_iter(accounts.iter().map(|its| ledger.institution_of(*its))), ledger.registry()))
+                let ledger =
+                    ledger.live().ok().filter(|_| certified >= height).ok_or_else(|| behind(certified))?;
+                Ok::<_, Refusal>((
+                    Vec::from_iter(accounts.iter().map(|its| ledger.institution_of(*its))),
+                    ledger.registry(),
+                ))
             })
         };
         let mut registry = Arc::<Registry>::default();
@@ -147,14 +164,22 @@ fn split(context: &Context, first: Height, alone: Option<InstitutionId>) -> Resu
             (found, registry) = read(some.to_vec())?;
             owners.extend(found);
         }
-        let (has_rows, mut owners, mut rows) = (registry.with_rows_at(height), owners.into_iter(), BlockRows::default());
+        let (has_rows, mut owners, mut rows) =
+            (registry.with_rows_at(height), owners.into_iter(), BlockRows::default());
         let counts = |id: &InstitutionId| alone.map_or_else(|| has_rows[usize::from(id.0)], |its| its == *id);
         let mut next = |_| owners.next().flatten().filter(counts);
         entries.iter().for_each(|its| rows.push(&its.submission, its.index, &its.outcomes, &mut next));
         let mark = header.rows().filter(|_| alone.is_none());
-        let tree = rows.into_tree(alone.map(|its| its.0).or(mark.map(|its| its.institutions)).ok_or_else(|| at_odds(height))?);
+        let tree = rows.into_tree(
+            alone.map(|its| its.0).or(mark.map(|its| its.institutions)).ok_or_else(|| at_odds(height))?,
+        );
         match mark.is_none_or(|its| its == tree.mark()) {
-            true => Ok(Arc::new(Split { height, header: encode(&header).into(), tree, finality: finality.clone() })),
+            true => Ok(Arc::new(Split {
+                height,
+                header: encode(&header).into(),
+                tree,
+                finality: finality.clone(),
+            })),
             false => Err(at_odds(height)),
         }
     };

@@ -73,7 +73,11 @@ async fn testimony(
 fn require_private_form(service: &Service, request: &Request<WitnessRequest>) -> Result<(), Refusal> {
     let Some(asked_for) = request.extensions().get::<AskedFor>() else { return Ok(()) };
     let bytes = &request.get_ref().question;
-    let is_private = match Question::decode(bytes.clone()).ok().filter(|its| its.encode_to_vec() == *bytes).and_then(|its| its.call) {
+    let is_private = match Question::decode(bytes.clone())
+        .ok()
+        .filter(|its| its.encode_to_vec() == *bytes)
+        .and_then(|its| its.call)
+    {
         Some(Call::ForInstitution(inner)) => AskedFor::new(&inner.institution) == *asked_for,
         Some(Call::GetAncestry(_)) => true,
         _ => false,
@@ -91,8 +95,5 @@ fn is_read(request: &WitnessRequest) -> bool {
         Some(Call::ForInstitution(inner)) => Question::call_in(&inner.question),
         call => call,
     };
-    !matches!(
-        call,
-        None | Some(Call::Submit(_) | Call::GetHeightAt(HeightAtRequest { close: true, .. }))
-    )
+    !matches!(call, None | Some(Call::Submit(_) | Call::GetHeightAt(HeightAtRequest { close: true, .. })))
 }

@@ -159,7 +159,12 @@ impl<'a> Entrance<'a> {
         for submission in submissions {
             let number = self.next_number;
             self.next_number += 1;
-            match self.barred.pop_front().flatten().map_or_else(|| self.ticket(number, submission, admission.as_mut()), Err) {
+            match self
+                .barred
+                .pop_front()
+                .flatten()
+                .map_or_else(|| self.ticket(number, submission, admission.as_mut()), Err)
+            {
                 Ok(ticket) => tickets.push(ticket),
                 Err(refusal) => {
                     let _held = self.caller.charge(REFUSAL_BYTES);

@@ -395,7 +395,6 @@ fn a_delta_brings_the_records_the_adoptions_and_the_restrictions() {
     assert_eq!([pays(&mut chain, 1, 2), pays(&mut chain, 5, 2)], [Frozen, Settled]);
 }
 
-/// A known issue: the accounts keep their first member's number, and its departure freezes them.
 #[test]
 fn an_institution_with_a_new_sponsor_pays_on_once_its_first_has_retired() {
     let mut chain = opened();
@@ -406,4 +405,154 @@ fn an_institution_with_a_new_sponsor_pays_on_once_its_first_has_retired() {
     retire(&mut chain, 1, Some(3));
     assert_eq!([pays(&mut chain, 5, 0), freeze_as(&mut chain, 3, 5)], [Settled, NotHeld]);
     assert_eq!(without_a_successor, Settled, "its former sponsor has frozen it");
+}
+
+#[test]
+fn a_moved_institution_holds_and_opens_accounts_and_no_read_calls_it_frozen() {
+    let mut chain = opened();
+    let change = RegistryChange::Sponsor { institution: BANK, member: ValidatorId(2) };
+    assert_eq!(carry(&mut chain, change, 3), Settled);
+    retire(&mut chain, 1, None);
+    assert_eq!([chain.run(hold(5, 0, 5, chain.in_seconds(9))), pays(&mut chain, 0, 5)], [Held, Settled]);
+    assert_eq!(chain.obey(2, opening(1, 1, key(9))), Opened(AccountId(24)));
+    let is_frozen = |id| {
+        let proof = chain.ledger.read(AccountId(id), None).unwrap().proof;
+        proof.check(AccountId(id), chain.ledger.certified()).unwrap().unwrap().frozen
+    };
+    assert_eq!([5, 24, 9].map(is_frozen), [false, false, true]);
+}
+
+#[test]
+fn a_record_says_from_which_block_on_it_has_had_accounts() {
+    let mut chain = overseen(genesis(24));
+    assert_eq!([chain.obey(OVERSEER, enrolment(1, HEAD)), chain.obey(1, opening(1, 1, key(9)))][0], Settled);
+    let first = chain.ledger.certified().height;
+    assert_eq!(chain.obey(1, opening(1, 1, key(9))), Opened(AccountId(25)));
+    assert_eq!((chain.obey(1, adoption(1, 24, 2)), record(&chain).accounts_since), (Settled, Some(first)));
+    assert_eq!((chain.obey(1, post(1, &[1])), record(&chain).accounts_since), (Settled, Some(Height(0))));
+}
+
+/// The tree that a source makes of a stored block, with the ledger as it is now.
+fn tree_of(ledger: &Ledger, Block { header, entries }: &Block) -> RowTree {
+    let (has_rows, mut rows) = (ledger.registry().with_rows_at(header.height), BlockRows::default());
+    let owner = |account| ledger.institution_of(account).filter(|its| has_rows[usize::from(its.0)]);
+    entries.iter().for_each(|its| rows.push(&its.submission, its.index, &its.outcomes, owner));
+    rows.into_tree(header.rows().unwrap().institutions)
+}
+
+#[test]
+fn each_block_proves_exactly_the_rows_that_follow_from_its_lines() {
+    let (mut chain, random, mut blocks) = (enrolled(), &mut ChaCha8Rng::seed_from_u64(1), Vec::new());
+    for (member, bic) in [(2, "BBBBFRPPXXX"), (3, "CCCCITMMXXX")] {
+        assert_eq!(chain.obey(OVERSEER, enrolment(member, bic)), Settled);
+    }
+    for round in 0..60 {
+        let mut submissions = Vec::new();
+        for _ in 0..random.random_range(0..6) {
+            let (from, to, amount) =
+                (random.random_range(0..8), random.random_range(0..26), random.random_range(0..3));
+            let until = chain.in_seconds(1);
+            let last = match random.random_range(0..3) {
+                0 => chain.pay_all(vec![transfer(from, to, amount), transfer(from, to / 2, u64::MAX)]),
+                1 => chain.lines(&[hold(from, to, amount, until)]),
+                _ => {
+                    let party = |account, net| Party { account: AccountId(account), net };
+                    let parties = vec![party(from / 2, -2), party(4 + from / 2, 1), party(8, 1)];
+                    let deal = Deal { nonce: random.random(), until, parties };
+                    submissions.extend([from / 2, 4 + from / 2].map(|its| chain.lines(&[join(&deal, its)])));
+                    chain.lines(&[if amount == 0 { cancel(&deal, 8) } else { join(&deal, 8) }])
+                }
+            };
+            submissions.push(last);
+        }
+        let order = match round {
+            3 => Some((1, post(1, &[1]))),
+            10 => Some((2, adoption(2, 6, 1))),
+            20 => Some((2, post(2, &[2]))),
+            30 => Some((1, opening(1, 1, key(9)))),
+            _ => None,
+        };
+        if let Some((member, order)) = order {
+            submissions.insert(submissions.len() / 2, chain.order(member, order));
+        }
+        blocks
+            .extend(chain.execute(&[&submissions].map(|its| &its[..])[..submissions.len().min(1)]).blocks());
+        chain.commit(1);
+        chain.wait(Duration::from_millis(300));
+        if round % 16 == 0 {
+            restart(&mut chain);
+        }
+    }
+    let (registry, mut kinds) = (chain.ledger.registry(), BTreeMap::<_, u32>::new());
+    for block @ Block { header, entries } in &blocks {
+        let is_covered = |id| registry.institution(id).unwrap().opened.is_some_and(|its| its < header.height);
+        assert_eq!(header.rows().is_some(), is_covered(BANK));
+        for id in (1..=3).map(InstitutionId).filter(|_| header.rows().is_some()) {
+            let is_own = |its: AccountId| is_covered(id) && chain.ledger.institution_of(its) == Some(id);
+            let mut expected = Vec::new();
+            for entry in entries {
+                expected.extend(
+                    entry
+                        .notice()
+                        .filter(|its| is_own(its.transfer.from))
+                        .map(|its| (entry.index, its.transfer.into())),
+                );
+                for ((line, outcome), index) in
+                    entry.submission.content.lines().zip(&entry.outcomes).zip(entry.index..)
+                {
+                    if !line.effects(*outcome, is_own).is_empty()
+                        && (outcome.is_success() || is_own(line.actor()))
+                    {
+                        expected.push((index, line.to_line()));
+                        *kinds.entry((line.detail.operation.name(), outcome.is_success())).or_default() += 1;
+                    }
+                }
+            }
+            let tree = tree_of(&chain.ledger, block);
+            let (bytes, proof) = tree.rows_of(id);
+            let rows = InstitutionRow::all_in(bytes).unwrap();
+            assert_eq!(Vec::from_iter(rows.iter().map(|its| (its.index, its.line.clone()))), expected);
+            assert!(
+                proof.proves(bytes, id, header) && !proof.proves(bytes, InstitutionId(id.0 % 3 + 1), header)
+            );
+            for left_out in 0..rows.len() {
+                let rest = Vec::from_iter(
+                    (0..rows.len()).filter(|its| *its != left_out).flat_map(|its| encode(&rows[its])),
+                );
+                assert!(!proof.proves(&rest, id, header));
+            }
+        }
+    }
+    let seen = [("pay", true), ("pay", false), ("hold", true), ("release", true), ("join", true)];
+    assert!(seen.iter().all(|kind| kinds.contains_key(kind)), "{kinds:?}");
+}
+
+#[test]
+fn a_path_does_not_show_that_a_neighbour_had_no_rows() {
+    let mut chain = opened();
+    assert_eq!(
+        [chain.obey(OVERSEER, enrolment(2, "BBBBFRPPXXX")), chain.obey(2, post(2, &[2]))],
+        [Settled; 2]
+    );
+    let paths = [(); 2].map(|()| {
+        let payment = chain.pay(1, 3, 5);
+        let block = chain.execute(&[&[payment]]).blocks().remove(0);
+        chain.commit(1);
+        tree_of(&chain.ledger, &block).rows_of(BANK).1.path
+    });
+    assert_ne!(paths[0], paths[1]);
+}
+
+#[test]
+fn changed_rows_are_refused_or_decoded_as_they_came() {
+    let mut chain = opened();
+    let line = chain.lines(&[hold(1, 5, 5, chain.in_seconds(9))]);
+    let block = chain.execute(&[&[line]]).blocks().remove(0);
+    chain.commit(1);
+    let bytes = tree_of(&chain.ledger, &block).rows_of(BANK).0.to_vec();
+    for (place, bit) in (0..bytes.len()).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
+        let mut changed = bytes.clone();
+        changed[place] ^= 1 << bit;
+        assert!(InstitutionRow::all_in(&changed).is_none_or(|rows| rows.iter().flat_map(encode).eq(changed)));
+    }
 }

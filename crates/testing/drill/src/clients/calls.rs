@@ -4,12 +4,9 @@
 use std::time::Duration;
 
 use switchyard_api::receipt_request::{Lookup, Scope};
-use switchyard_api::{
-    AccountsRequest, ReceiptReply, ReceiptRequest, Refusal, SubmitRequest, ValidatorClient,
-};
+use switchyard_api::{AccountsRequest, ReceiptReply, ReceiptRequest, Refusal, SubmitRequest};
 use switchyard_client::{Error, Proofs};
 use switchyard_types::*;
-use tonic::transport::Channel;
 use tonic::{Response, Status};
 
 use crate::record::{Answer, Event, Placement, Question, Read, Route, Write};
@@ -20,7 +17,7 @@ const RESUBMIT_PAUSE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(15);
 
 impl Scene {
-    pub fn api(&self, validator: ValidatorId) -> ValidatorClient<Channel> {
+    pub fn api(&self, validator: ValidatorId) -> switchyard_client::Api {
         self.client.api(validator).expect("the validator is a member")
     }
 
