@@ -106,7 +106,7 @@ pub struct Service {
 }
 
 impl Service {
-    /// Asks nothing of the network, which may be down. It must run on a runtime with several threads.
+    /// With its keys listed, it asks nothing of the network, which may be down. It must run on a runtime with several threads.
     pub async fn open(client: Client, options: Options) -> Result<Self, StartError> {
         if let Some(zone) = crate::time::missing_zone() {
             return Err(StartError::TimeZone(zone));
@@ -122,9 +122,7 @@ impl Service {
         let (index, writer) = Index::open(&data, client.network_id(), owner, config.keeping())?;
         let adapter = Adapter {
             callers: Callers::load(&config)?,
-            keys: KeySet::load(&config, &client.network().genesis, options.member)
-                .await
-                .map_err(StartError::Key)?,
+            keys: KeySet::load(&config, &client, options.member).await.map_err(StartError::Key)?,
             accounts: Accounts::default(),
             progress: watch::Sender::new(Progress::Checking),
             coverage: watch::Sender::new(Coverage::NONE),

@@ -188,6 +188,7 @@ impl Follower {
     /// client's timeout; calling again carries on. It also fails if a recovery has given up a block that was read.
     /// Cancelling a call loses nothing, since the follower moves on only once nothing is left to wait for.
     pub async fn next(&mut self) -> Result<Vec<(FinalBlock, Bookmark)>, Error> {
+        self.client.refuse_institution("read whole blocks")?;
         loop {
             let asking = self.client.asking();
             let (mut source, first) = self.fetch().await?;

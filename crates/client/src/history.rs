@@ -64,6 +64,7 @@ impl Client {
                 finality: None,
             });
         }
+        self.refuse_institution("read whole blocks")?;
         let client = self.for_bulk();
         let ask = || client.read(None, |link| async move { block(&link, height).await });
         self.standing(None, ask).await

@@ -44,10 +44,7 @@ impl Client {
             Holder::Account(account) => return Ok(vec![account]),
             Holder::Member(member) => member,
         };
-        if self.is_institution() {
-            let detail = "an institution cannot list a member's accounts, so give one of its own".into();
-            return Err(Error::Refused { cause: Cause::Unauthorised, detail });
-        }
+        self.refuse_institution("list a member's accounts")?;
         self.confirm_member(member).await?;
         let genesis = &self.network().genesis;
         let known = if genesis.member_of(AccountId(0)).is_some() { genesis.account_count() } else { 0 };

@@ -50,6 +50,17 @@ impl Client {
         self.network().institution.is_some()
     }
 
+    /// For a call that would show others' accounts or lines.
+    pub(crate) fn refuse_institution(&self, deed: &str) -> Result<(), Error> {
+        match self.is_institution() {
+            true => Err(Error::Refused {
+                cause: Cause::Unauthorised,
+                detail: format!("an institution cannot {deed}, which is for members"),
+            }),
+            false => Ok(()),
+        }
+    }
+
     /// The latest open record of the client's institution.
     pub async fn own_record(&self) -> Result<(InstitutionId, Institution), Error> {
         let (bic, registry) =

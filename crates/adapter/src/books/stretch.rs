@@ -53,10 +53,13 @@ impl Adapter {
         count: &mut u64,
     ) -> Result<Option<Stretch>> {
         let client = self.client.without_the_silent();
-        if last < client.accounts_since().await? {
+        let since = client.accounts_since().await?;
+        if last < since {
+            // The caller may ask again at once, until the follower, which shares its task, has come further.
+            tokio::task::yield_now().await;
             return Ok(Some(Stretch { before: client.network().genesis.header(), blocks: Vec::new() }));
         }
-        let floor = floor.max(Height(client.accounts_since().await?.0.saturating_sub(1)));
+        let floor = floor.max(Height(since.0.saturating_sub(1)));
         loop {
             let (tried, after) = (*count, Height(last.0.saturating_sub(*count)).max(floor));
             let stretch = match unless_pruned(self.stretch(&client, after, last).await)? {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use switchyard_client::{Error, Keys, Signer};
+use switchyard_client::{Client, Error, Keys, Signer};
 use switchyard_types::*;
 
 use crate::config::Config;
@@ -26,14 +26,20 @@ pub struct KeySet {
 }
 
 impl KeySet {
-    /// The keys that `config` lists, or else those of the member's founding accounts on a test network.
-    pub async fn load(config: &Config, genesis: &Genesis, member: ValidatorId) -> Result<Self, Error> {
-        let mut set = Self::default();
+    /// The keys that `config` lists, or else those of the member's founding accounts on a test network. For an institution,
+    /// those are its settlement accounts, which it must ask the network for.
+    pub async fn load(config: &Config, client: &Client, member: ValidatorId) -> Result<Self, Error> {
+        let (mut set, genesis) = (Self::default(), &client.network().genesis);
         for entry in &config.keys {
             let key = Signer::open_in(&config.path(""), &entry.file).await?;
             set.add(key, entry.account);
         }
-        if let Some(test) = genesis.test.filter(|_| set.all.is_empty()) {
+        let test = genesis.test.filter(|_| set.all.is_empty());
+        if let Some(test) = test.filter(|_| client.is_institution()) {
+            for SettlementAccount { account, .. } in client.own_record().await?.1.accounts {
+                set.add(test.key(TestKey::Account(account)).into(), account);
+            }
+        } else if let Some(test) = test {
             // Members and keys both go round, so later accounts bring no new pair.
             let round = test.accounts.min(test.key_count().saturating_mul(genesis.members.len() as u32));
             let mut seen = HashSet::default();

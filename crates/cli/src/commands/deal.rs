@@ -198,14 +198,20 @@ fn state_name(state: DealState) -> &'static str {
 }
 
 async fn report(client: &Client, deal: &Deal, status: &DealStatus) -> Result<Report, Failure> {
-    let currencies = client.deal_currencies(deal).await?;
-    let codes = client.currency_codes(currencies.iter().copied().max().unwrap_or_default()).await?;
+    // An institution cannot read the other parties' accounts.
+    let currencies = match client.is_institution() {
+        true => vec![None; deal.parties.len()],
+        false => client.deal_currencies(deal).await?.into_iter().map(Some).collect(),
+    };
+    let codes = client.currency_codes(currencies.iter().copied().flatten().max().unwrap_or_default()).await?;
     let (id, state, until) = (deal.id(), state_name(status.state), values::show_time(deal.until));
     let (mut text, mut parties, mut awaited) =
         (format!("{state}: deal {id}, with the deadline {until}"), Vec::new(), Vec::new());
     for (party @ &Party { account, net }, currency) in deal.parties.iter().zip(currencies) {
-        let (code, mut json) =
-            (Some(&codes[usize::from(currency.0)]).filter(|code| !code.is_empty()), party_json(party));
+        let (code, mut json) = (
+            currency.map(|its| &codes[usize::from(its.0)]).filter(|code| !code.is_empty()),
+            party_json(party),
+        );
         text += &format!("\n  account {account}: {net:+}");
         text.extend(code.map(|code| format!(" in minor units of {code}")));
         if status.state == DealState::Open && !status.has_joined(account) {

@@ -362,6 +362,8 @@ fn an_institution_pays_holds_and_deals_and_its_feed_has_what_whole_blocks_have()
     assert_eq!(run("transfer --from 5 --to 101 --amount 2 --name rent").done()["repeat"], true);
     assert_eq!(run("balance 101").done()["balance"], 2);
     run("receipt --from 5 --name rent").done();
+    folder.write("list.csv", "from,to,amount\n5,6,1\n");
+    run("submit list.csv --name list --dry-run").done();
     run("fence raise 5").done();
     run(&format!("institution sign-off {BANK}")).done();
     run("balance 6").fails(1, "there is no account 6");
@@ -450,7 +452,10 @@ fn no_sponsor_takes_or_demotes_a_certificate_by_listing_it() {
     let ended = runtime.block_on(async { tokio::time::timeout(PATIENCE, answers.message()).await });
     assert!(ended.unwrap().is_err());
     let own = AccountsRequest { accounts: vec![5], ..Default::default() };
-    assert_eq!(cause(runtime.block_on(api.get_accounts(own))), Some(Cause::ReadOnly));
+    await_that("a new connection is refused", || {
+        let refused = runtime.block_on(api.get_accounts(own.clone())).unwrap_err();
+        Refusal::from_status(&refused).is_some_and(|its| its.cause() == Cause::ReadOnly)
+    });
 }
 
 #[test]

@@ -51,10 +51,7 @@ impl ByBlocks {
 impl Client {
     /// What a [feed](Self::feed) of `holder` would give for these `blocks`, which the caller has proved to stand.
     pub async fn rows_in(&self, holder: Holder, blocks: Vec<Block>) -> Result<Vec<FeedBlock>, Error> {
-        if self.is_institution() {
-            let detail = "an institution reads no archive, since that has everybody's payments".into();
-            return Err(Error::Refused { cause: crate::Cause::Unauthorised, detail });
-        }
+        self.refuse_institution("read an archive")?;
         let (mut owners, mut bookmarks) = (Owners { holder, members: HashMap::new() }, Vec::new());
         owners.look_up(self, owners.strangers(self, &blocks.iter())).await?;
         for Block { header, .. } in &blocks {

@@ -5,7 +5,7 @@ use switchyard_types::*;
 
 use crate::failure::Failure;
 
-/// Fails at the first open line that names an account which does not exist.
+/// Fails at the first open line that names an account which does not exist. An institution can check only those that act.
 pub async fn require_known(
     client: &Client,
     job: &Job,
@@ -14,7 +14,10 @@ pub async fn require_known(
 ) -> Result<(), Failure> {
     let mut seen = std::collections::HashSet::new();
     let open = job.action().lines().zip(lines).zip(verdicts).filter(|(_, verdict)| verdict.is_open());
-    let named = open.flat_map(|((line, number), _)| line.accounts().map(move |account| (account, *number)));
+    let named = open.flat_map(|((line, number), _)| {
+        let readable = line.accounts().filter(move |its| !client.is_institution() || *its == line.actor());
+        readable.map(move |account| (account, *number))
+    });
     let (accounts, numbers): (Vec<_>, Vec<_>) = named.filter(|(account, _)| seen.insert(*account)).unzip();
     let Some(place) = first_unknown(client, &accounts).await? else { return Ok(()) };
     let (account, line) = (accounts[place], numbers[place]);
