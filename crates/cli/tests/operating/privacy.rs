@@ -454,7 +454,7 @@ fn no_sponsor_takes_or_demotes_a_certificate_by_listing_it() {
     let own = AccountsRequest { accounts: vec![5], ..Default::default() };
     await_that("a new connection is refused", || {
         let refused = runtime.block_on(api.get_accounts(own.clone())).unwrap_err();
-        Refusal::from_status(&refused).is_some_and(|its| its.cause() == Cause::ReadOnly)
+        Refusal::from_status(&refused).is_some_and(|its| its.cause() == Cause::Behind)
     });
 }
 

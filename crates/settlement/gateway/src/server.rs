@@ -95,11 +95,12 @@ fn configure(socket: TcpStream) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
+/// The cause is `behind`, since the record that would admit the call may have been posted a moment ago.
 fn require_institution(request: Request<()>) -> tonic::Result<Request<()>> {
-    let detail = "only an institution's record lists this certificate, so give that one's BIC, as with --as-institution";
+    let detail = "this client may act only for an institution whose record lists its certificate. Give that BIC, as with --as-institution";
     match request.extensions().get::<AskedFor>() {
         Some(_) => Ok(request),
-        None => Err(Refusal::new(Cause::ReadOnly, 0, detail).into()),
+        None => Err(Refusal::new(Cause::Behind, 0, detail).into()),
     }
 }
 

@@ -122,7 +122,7 @@ fn after_pruning_a_new_bank_needs_no_past_and_an_adopted_account_waits_for_its_o
     let a = launch("a");
     assert_eq!(a.pay("key", &order(100, 3, "0.07")).json(200)["repeat"], false);
     a.get("/v1/accounts/101").fails(403, "forbidden");
-    folder.run(&open_account).done();
+    assert_eq!(folder.run(&format!("{open_account} --name second")).done()["account"], 101);
     a.get("/v1/accounts/101").json(200);
     assert_eq!(launch("empty").pay("key", &order(100, 3, "0.07")).json(200)["repeat"], true);
 

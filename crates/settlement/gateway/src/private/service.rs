@@ -13,6 +13,7 @@ pub struct Private(pub Service);
 
 impl Private {
     async fn asker<T: Sync>(&self, request: &Request<T>) -> Result<Asker, Refusal> {
+        self.0.require_unrestricted(request)?;
         Asker::of(&self.0.0, request).await
     }
 
@@ -37,6 +38,7 @@ impl Validator for Private {
 
     async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
         self.0.require_writer(&request)?;
+        self.0.require_unrestricted(&request)?;
         let mut screen = Screen::of(&self.0.0, &request).await?.expect("no other call is routed here");
         match screen.judge(std::slice::from_ref(&request.get_ref().submission)).await.remove(0) {
             Some(refusal) => Err(refusal.into()),
@@ -46,6 +48,7 @@ impl Validator for Private {
 
     /// The stream has a [`Screen`].
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
+        self.0.require_unrestricted(&request)?;
         self.0.submit_stream(request).await
     }
 
@@ -105,7 +108,6 @@ impl Validator for Private {
     }
 
     async fn get_rows(&self, request: Request<RowsRequest>) -> Reply<RowsReply> {
-        self.0.require_unrestricted(&request)?;
         let (asker, checker) = (self.asker(&request).await?, Checker::of(&request));
         reply(read::rows(&asker, checker, request.into_inner()).await)
     }
