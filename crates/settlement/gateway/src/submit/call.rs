@@ -13,6 +13,7 @@ use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Status, Streaming};
 
+use super::joint::Joiner;
 use super::lender::Lender;
 use super::ticket::{Reply, Ticket};
 use super::{BEHIND, BUSY};
@@ -55,6 +56,7 @@ async fn serve(
     outlet: Outlet<Answers>,
 ) -> Result<(), Status> {
     let shortener = request.metadata().contains_key(SHORT_INCLUSIONS_HEADER).then(Shortener::default);
+    let joiner = request.metadata().contains_key(JOINT_ANSWERS_HEADER).then(Joiner::default);
     let visit = request.extensions().get::<Visit>().expect("only a client opens a stream").clone();
     let is_restricted = is_restricted(&request);
     let mut screen = Screen::of(&context, &request).await?;
@@ -68,6 +70,7 @@ async fn serve(
     let lender = has_credit.then(|| Lender::new(&context, entrance.visitor, stream));
     let mut entrance = Some(Entrance { is_restricted, ..entrance });
     let mut writer = Writer::new(&context, &outlet, visit, shortener, lender);
+    writer.joiner = joiner;
     if has_pulses {
         writer.pulse().await?;
     }
@@ -79,6 +82,7 @@ async fn serve(
             biased;
             reply = received.recv() => {
                 let Some(reply) = reply else { return Ok(()) };
+                writer.joiner.iter_mut().for_each(|joiner| joiner.forget_old(Instant::now()));
                 writer.write(reply).await?;
                 while let Ok(reply) = received.try_recv() {
                     writer.write(reply).await?;
@@ -96,7 +100,7 @@ async fn serve(
                     return Err(context.refusal(Cause::TooLarge, detail).into());
                 }
                 (Some(request), Some(entrance)) => {
-                    writer.owed += request.submissions.len();
+                    writer.expect(request.submissions.len());
                     if let Some(screen) = &mut screen {
                         entrance.barred = screen.judge(&request.submissions).await.into();
                     }
@@ -223,6 +227,8 @@ struct Writer<'a> {
     message: Answers,
     /// For that message, if the client has asked for short inclusions.
     shortener: Option<Shortener>,
+    /// The same, for joint answers.
+    joiner: Option<Joiner>,
     /// If the client has asked for credit.
     lender: Option<Lender<'a>>,
     bytes: usize,
@@ -247,11 +253,17 @@ impl<'a> Writer<'a> {
             carried,
             message,
             shortener,
+            joiner: None,
             lender,
             bytes: 0,
             owed: 0,
             sent_at: Instant::now(),
         }
+    }
+
+    fn expect(&mut self, submissions: usize) {
+        self.owed += submissions;
+        self.joiner.iter_mut().for_each(|joiner| joiner.note_arrivals(Instant::now(), submissions));
     }
 
     async fn write(&mut self, reply: Reply) -> Result<(), Status> {
@@ -266,6 +278,12 @@ impl<'a> Writer<'a> {
                     self.carried.push_back(proof.finality.last);
                     self.message.finalities.push(proof.finality.bytes.clone());
                 }
+                if let Some((joiner, sent_bytes)) = self.joiner.as_mut().zip(reply.echoed_bytes)
+                    && let Some(bytes) = joiner.push(reply.number, &proof.inclusion, sent_bytes)
+                {
+                    self.bytes += bytes;
+                    return self.note_answer().await;
+                }
                 self.bytes += proof.inclusion.len();
                 match self.shortener.as_mut().zip(reply.echoed_bytes) {
                     Some((shortener, bytes)) => {
@@ -279,13 +297,24 @@ impl<'a> Writer<'a> {
                 answer::Result::Refusal(refusal)
             }
         };
-        self.owed -= 1;
         self.message.answers.push(Answer { number: reply.number, result: Some(result) });
+        self.note_answer().await
+    }
+
+    async fn note_answer(&mut self) -> Result<(), Status> {
+        self.owed -= 1;
         if self.bytes >= ANSWERS_BYTES_TARGET { self.flush().await } else { Ok(()) }
     }
 
+    fn joined(&self) -> usize {
+        self.joiner.as_ref().map_or(0, Joiner::count)
+    }
+
     async fn flush(&mut self) -> Result<(), Status> {
-        if self.message.answers.is_empty() {
+        if self.joined() > 0 {
+            self.visit.note("submission", Outcome::Answered, self.joined() as u64);
+            self.message.joint_answers = self.joiner.as_mut().map(Joiner::take).unwrap_or_default();
+        } else if self.message.answers.is_empty() {
             return Ok(());
         }
         self.bytes = 0;
@@ -319,7 +348,7 @@ impl<'a> Writer<'a> {
 impl Drop for Writer<'_> {
     /// A block may yet include what the stream has not answered, so the access log must count that too.
     fn drop(&mut self) {
-        let unanswered = self.owed + self.message.answers.len();
+        let unanswered = self.owed + self.message.answers.len() + self.joined();
         if unanswered > 0 {
             self.visit.note("submission", Outcome::Cancelled, unanswered as u64);
         }
