@@ -14,7 +14,7 @@ use crate::link::Link;
 use crate::race::Load;
 use crate::setback::{Setback, decode};
 use crate::sharing::Sharing;
-use crate::{Client, Error, Proofs};
+use crate::{Cause, Client, Error, Proofs};
 
 #[derive(Default)]
 pub(crate) struct BalanceReads {
@@ -92,6 +92,18 @@ async fn request(
     takes_word: bool,
 ) -> Result<Balances, Error> {
     let ids = distinct(ids);
+    if client.is_institution() && !takes_word {
+        return match Box::pin(client.latest_accounts(&ids)).await {
+            Err(error) if error.is_refusal(Cause::NotFound) => {
+                Ok(Balances { height: Height(0), amounts: vec![None; ids.len()], ids })
+            }
+            read => read.map(|its| Balances {
+                height: its.height,
+                amounts: its.accounts.iter().map(|its| Some(its.balance)).collect(),
+                ids,
+            }),
+        };
+    }
     let (client, load) = (client.for_accounts(ids.len()), Load { items: ids.len(), takes_word });
     loop {
         let (asking, floor) = (client.asking(), client.height_seen());
@@ -100,6 +112,8 @@ async fn request(
             async move {
                 let (height, amounts) = if takes_word && client.takes_word_of(link.validator, prefer) {
                     ask_for_word(&client, &link, &ids, floor).await?
+                } else if client.is_institution() {
+                    (Height(0), vec![None; ids.len()])
                 } else if takes_word
                     && client.prefers_witnesses(&link, ids.len())
                     && let Some(agreed) = Box::pin(ask_witnesses(&client, &link, &ids)).await?

@@ -25,6 +25,7 @@ impl Client {
         let (committee, distances) = (self.committee(), &self.health(Kind::Read).distances);
         items >= ITEMS_MIN
             && self.only.is_none()
+            && !self.is_institution()
             && matches!(stand_in.route, Route::Validator(_))
             && committee.validators().filter_map(|one| distances.to(one)).count() > 2 * committee.liars_max()
     }

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use prost::Message;
 use switchyard_api::question::Call;
 use switchyard_api::*;
-use switchyard_client::{Client, Error, Feed, HoldAnswer, Holder, LineProof, Network, Options, Row};
+use switchyard_client::{Client, Error, Feed, HoldAnswer, Holder, LineProof, Network, Options, Proofs, Row};
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 use tokio::runtime::Runtime;
@@ -103,7 +103,13 @@ impl Planted {
         };
         let outcomes = |account| {
             let (accounts, ids) = (vec![account], id.clone().into());
-            Call::GetOutcomes(OutcomesRequest { accounts, ids, with_proofs: true, with_finalities: true })
+            Call::GetOutcomes(OutcomesRequest {
+                accounts,
+                ids,
+                with_proofs: true,
+                with_finalities: true,
+                ..Default::default()
+            })
         };
         match call {
             "Submit" => vec![Call::Submit(SubmitRequest {
@@ -114,6 +120,11 @@ impl Planted {
                 accounts(&[5], None, true),
                 accounts(&[5], Some(height), false),
                 accounts(&[5, 6, 7], None, false),
+                Call::GetAccounts(AccountsRequest {
+                    accounts: vec![5, 7],
+                    balances_only: true,
+                    ..Default::default()
+                }),
             ],
             "GetBlock" => vec![Call::GetBlock(BlockRequest { height })],
             "GetReceipt" => {
@@ -302,6 +313,16 @@ fn no_call_shows_an_institution_a_strangers_amount_tag_reference_or_balance() {
             cause(api.recover(RecoverRequest::default()).await),
         ];
         assert_eq!(refusals, [Some(Cause::Unauthorised); 2]);
+        let places =
+            OutcomesRequest { height_steps: vec![planted.height], indexes: vec![0], ..Default::default() };
+        assert!(api.get_outcomes(places).await.unwrap().get_ref().digest.is_empty());
+        for proofs in [Proofs::Checked, Proofs::Skipped] {
+            let balances = bank.latest_balances(&[5, 6].map(AccountId), proofs).await;
+            assert_eq!(
+                Vec::from_iter(balances.into_iter().map(|its| Some(its.ok()?.1))),
+                [Some(OPENING + 7), None]
+            );
+        }
         for account in [6, 100] {
             let read = bank.account(AccountId(account), None).await;
             assert!(read.is_err_and(|its| its.is_refusal(Cause::NotFound)));

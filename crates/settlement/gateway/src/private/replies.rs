@@ -73,7 +73,7 @@ pub async fn outcomes(
         _ => Finding { pending, ..Finding::default() },
     };
     let findings = reply.findings.into_iter().zip(entries).map(shown).collect();
-    Ok(OutcomesReply { findings, finalities: reply.finalities })
+    Ok(OutcomesReply { findings, finalities: reply.finalities, ..OutcomesReply::default() })
 }
 
 pub async fn holds(asker: &Asker, asked: &HoldsRequest, all: HoldsReply) -> Result<HoldsReply, Refusal> {

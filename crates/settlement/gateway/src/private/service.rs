@@ -66,7 +66,11 @@ impl Validator for Private {
         let _held = read::lists::hold(&self.0.0, &crate::service::caller(&request), request.get_ref())?;
         let asker = self.asker(&request).await?;
         asker.require_own(Vec::from_iter(request.get_ref().accounts.iter().copied().map(Some))).await?;
-        let with_proofs = std::mem::replace(&mut request.get_mut().with_proofs, true);
+        // A digest of the outcomes at some places would let it test guesses of others'.
+        let OutcomesRequest { accounts, ids, with_proofs, with_finalities, .. } =
+            std::mem::take(request.get_mut());
+        *request.get_mut() =
+            OutcomesRequest { accounts, ids, with_proofs: true, with_finalities, ..Default::default() };
         reply(replies::outcomes(&asker, self.0.get_outcomes(request).await?.into_inner(), with_proofs).await)
     }
 
@@ -90,7 +94,15 @@ impl Validator for Private {
         }
         let _held = read::lists::hold(&self.0.0, &crate::service::caller(&request), request.get_ref())?;
         let (asker, asked) = (self.asker(&request).await?, request.get_ref().clone());
-        (request.get_mut().without_proofs, request.get_mut().with_missing) = (true, true);
+        let AccountsRequest { accounts, height, nonce, .. } = asked.clone();
+        *request.get_mut() = AccountsRequest {
+            accounts,
+            height,
+            nonce,
+            without_proofs: true,
+            with_missing: true,
+            ..Default::default()
+        };
         reply(replies::accounts(&asker, &asked, self.0.get_accounts(request).await?.into_inner()).await)
     }
 
