@@ -16,12 +16,12 @@ Every fenced line needs its actor's institution, and a feed for each institution
 | The institution's number in place of the member's | The first plan. Every proof, feed and statement would have needed the records to find the member, and "no block changes an account's member" would have ended. |
 | Twelve spare bits beside the member | **Chosen.** A member needs only ten of its 16 bits, and the flags had six free. No reader of a member changed. |
 
-The cost is that all of an institution's accounts have one member for life, even under a new sponsor. If that first member retires without a successor, they are frozen, since every proof says so.
+The cost is that all of an institution's accounts have one member for life, even under a new sponsor. At first they froze when that member retired. Now it is the sponsor of the day that counts.
 A bank with a former account at another member cannot be enrolled, and neither can two banks that have shared one.
 
 ## The one fence
 
-The fence is in the record, and a raise hashes one page of 16 records. A table of its own would need proofs, undo records and pieces of a snapshot, which a running hash for each institution will justify, but a fence does not.
+The fence is in the record, and a raise hashes one page of 16 records. A table of its own would need proofs, undo records and pieces of a snapshot, which a fence does not justify.
 An account's proof still gives its key's fence, and the client reads the record beside it.
 
 - The fences lie in a range of their own, which no key can enter once there are institutions. So a line that signed a key's fence stays fenced off for good, and a replay can tell the two kinds of raise apart from the block alone.
@@ -48,6 +48,6 @@ Two running adapters followed 998 enrolments in 28 s. An idle one then took 0.18
 ## What was left out
 
 - After a loss a record was to wait for a new post. It waits for its sponsor's `member resume` instead, which says the same and needs no further state.
-- The Python client pays and verifies on a chain with institutions, but has no call that reads or changes a record.
-- A record has no client certificates yet, and an institution still reads everything.
+- The Python client has a bank's calls, but none of the overseer's or a sponsor's.
+- Certificates and [private reads](private-reads-for-institutions.md) came later.
 - 4,096 institutions were planned. The limit is 2,000, so that the largest possible registry, of about 4.8 MB, fits one reply.
