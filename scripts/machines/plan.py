@@ -100,6 +100,18 @@ CASES = {
     # These are for small_night.sh, since separate machines are rough enough.
     "rough": replace(NIGHT, rough=1),
     "rough-liars": replace(LIARS, rough=1),
+    # For hundreds of small machines: the leader dies, and then the protocol changes.
+    "crowd": Case(
+        load="--rate 1000",
+        accounts=100_000,
+        keys=1_000,
+        lead=90,
+        seconds=70,
+        tail=70,
+        fault="kill",
+        command="switch+now+--to=pbft+--in-blocks=60+--timeout=45",
+        command_at=22,
+    ),
     "members": replace(NIGHT, admit_at=5, fault="retire", victims="7", fault_at=30, seconds=45),
     "rolling": ROLLING,
     # This needs a build with the feature `trial-release`.
