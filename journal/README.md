@@ -548,6 +548,7 @@ The decisions that still hold come first in each group.
 
 - [Institutions on the chain](decisions/institutions-on-the-chain.md)
 - [Keys in devices, and the access log](decisions/keys-in-devices.md)
+- [Private reads for institutions](decisions/private-reads-for-institutions.md)
 - [The overseer and its restrictions](decisions/the-overseer-and-its-restrictions.md)
 
 **Bugs**
