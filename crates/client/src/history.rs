@@ -64,9 +64,18 @@ impl Client {
                 finality: None,
             });
         }
+        self.refuse_institution("read whole blocks")?;
         let client = self.for_bulk();
         let ask = || client.read(None, |link| async move { block(&link, height).await });
         self.standing(None, ask).await
+    }
+
+    /// Fails as [`Self::block`] does, unless some source serves that block, or an institution's rows of it.
+    pub async fn require_block(&self, height: Height) -> Result<(), Error> {
+        match self.is_institution() {
+            true => self.rows_at(height).await.map(drop),
+            false => self.block(height).await.map(drop),
+        }
     }
 
     /// A block's header with its proof, which block 0 does not need. A validator whose history begins with a snapshot
@@ -199,8 +208,17 @@ async fn first_from(link: Arc<Link>, time: Timestamp) -> Result<Header, Setback>
     let mut api = link.api.clone();
     let plain = api.get_height_at(checked_by_client(request));
     let height = Height(link.or_carried(plain, Call::GetHeightAt(request)).await?.height);
-    if height == Height(0) || block(&link, height).await?.block.header.time < time {
-        let first = block(&link, height.next()).await?.block.header;
+    let header = async |height| match link.chain.institution {
+        Some(_) => Ok(link
+            .chain
+            .prove_at(height, &link.offered_finality(height).await?, &link.api)
+            .await?
+            .header()
+            .clone()),
+        None => block(&link, height).await.map(|its| its.block.header),
+    };
+    if height == Height(0) || header(height).await?.time < time {
+        let first = header(height.next()).await?;
         if first.time >= time {
             return Ok(first);
         }

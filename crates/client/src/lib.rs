@@ -53,6 +53,7 @@ mod health;
 mod history;
 mod holder;
 mod holds;
+mod institution;
 mod job;
 pub mod key_file;
 mod keys;
@@ -97,7 +98,7 @@ mod word;
 pub use accounts::{Accounts, Proofs};
 pub use bookmark::Bookmark;
 pub use chain::decision_in;
-pub use channel::check_address;
+pub use channel::{Api, check_address};
 pub use checkpoint::{checkpoint_text, read_checkpoint};
 pub use client::{Client, Options, now};
 pub use clocks::{ClockObstacle, Clocks};
@@ -113,6 +114,7 @@ pub use genesis_file::{parse_genesis, read_genesis, write_genesis};
 pub use history::FinalBlock;
 pub use holder::Holder;
 pub use holds::{Hold, HoldAnswer, Placed};
+pub use institution::LineProof;
 pub use job::{
     Job, LineResult, NameFamily, NamePart, Payment, RefusedLine, Results, Run, Verdict, claim_label,
     is_claim, refused_label,
