@@ -22,8 +22,8 @@ const REVIEWS_LOST_MAX: u32 = 2;
 /// The first stand-ins are the next by number among the best, so that all of a member's clients choose the same. Any later one
 /// is drawn by chance, or liars could line up behind each other.
 const STAND_INS_BY_NUMBER: u32 = 3;
-/// With fewer submissions open at a validator, its lag is not worth the calls that would show it.
-const WATCHED_SUBMISSIONS_MIN: usize = 16;
+/// Fewer open submissions are no load on a validator, and its lag is not worth the calls that would show it.
+const LOAD_SUBMISSIONS_MIN: usize = 16;
 /// A lag shows sooner than this, so longer waits have had another cause, such as a stall.
 const LAG_NOTICED_WITHIN: Duration = Duration::from_millis(1_500);
 
@@ -181,12 +181,16 @@ impl<T, A> Dispatcher<T, A> {
             .filter(move |other| *other != slow && self.is_sound(*other) && is_near(*other))
     }
 
+    fn is_loaded(&self, validator: ValidatorId) -> bool {
+        self.held_by(validator).nth(LOAD_SUBMISSIONS_MIN - 1).is_some()
+    }
+
     /// With whom to compare the height of `target` at this `turn`, if many free submissions go there.
     pub fn near_rival(&self, target: ValidatorId, turn: usize) -> Option<ValidatorId> {
-        let is_loaded = self.is_sound(target)
+        let is_watched = self.is_sound(target)
             && self.routes.iter().any(|(key, route)| !key.is_bound && route.target == target)
-            && self.held_by(target).nth(WATCHED_SUBMISSIONS_MIN - 1).is_some();
-        let rivals = is_loaded.then(|| Vec::from_iter(self.near_stand_ins(target)))?;
+            && self.is_loaded(target);
+        let rivals = is_watched.then(|| Vec::from_iter(self.near_stand_ins(target)))?;
         rivals.get(turn.checked_rem(rivals.len())?).copied()
     }
 
@@ -228,7 +232,9 @@ impl<T, A> Dispatcher<T, A> {
         rival: ValidatorId,
         wait: Duration,
     ) {
-        let is_fit = self.is_sound(rival) && !self.is_in_term(now, self.target_for(home));
+        // A light load cannot be why it is late, so a term is no excuse then.
+        let present = self.target_for(home);
+        let is_fit = self.is_sound(rival) && !(self.is_loaded(present) && self.is_in_term(now, present));
         let Some(route) = self.routes.get_mut(&RouteKey { home, is_bound: false }) else { return };
         let Some(stand_in) = self.peers.get(&route.target).filter(|_| route.target != home) else { return };
         let has_lost = stand_in.has_room(now) && stand_in.wait > Some(wait + OVERTAKING_MARGIN);
