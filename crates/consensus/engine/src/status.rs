@@ -38,6 +38,9 @@ pub struct PeerStatus {
     /// It has announced a planned stop, and has not come back yet.
     #[serde(default)]
     pub draining: bool,
+    /// It is catching up, and has asked to be sent no new proposals meanwhile.
+    #[serde(default)]
+    pub off_stream: bool,
     /// By its own word.
     pub height: Height,
     pub round_trip_us: Option<u64>,

@@ -1,6 +1,7 @@
 //! The messages between validators. A frame is one Borsh-encoded [`Message`].
 
 mod abridging;
+mod bundle;
 mod check;
 pub(crate) mod dialect;
 mod erasure;
@@ -15,6 +16,7 @@ mod stencils;
 pub use abridging::{Abridger, ToldKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use bundle::Bundle;
 pub use check::Unsound;
 pub use frames::{Frames, PieceFrame};
 pub use offer::{Offer, handoffs_in};
@@ -159,6 +161,10 @@ pub enum Message {
     Draining,
     /// Follows each heartbeat of an idle follower, which then needs fewer from other such followers. Since wire version 9.
     Resting,
+    /// Answers [`Request::Bundle`]. Since wire version 9.
+    Bundle(Bundle),
+    /// Whether the sender is catching up, and wants no pieces meanwhile. A new link begins with no. Since wire version 9.
+    OffStream(bool),
 }
 
 /// A committed proposal, and the newest block after it.
@@ -262,6 +268,12 @@ pub enum Request {
     /// The uncertified headers from the last of this proposal down. Since wire version 9.
     Headers {
         proposal: ProposalId,
+    },
+    /// As `Batches`, but they may come in one [`Bundle`]. Since wire version 9.
+    Bundle {
+        epoch: EpochNumber,
+        sequence: Sequence,
+        batches: Vec<BatchId>,
     },
 }
 
@@ -423,7 +435,7 @@ impl Message {
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
             Self::Errand(_) | Self::Waypoints { .. } | Self::Eras(_) => Lane::Bulk,
-            Self::Ancestry { .. } | Self::Headers(_) => Lane::Bulk,
+            Self::Ancestry { .. } | Self::Headers(_) | Self::Bundle(_) => Lane::Bulk,
             _ => Lane::Votes,
         }
     }

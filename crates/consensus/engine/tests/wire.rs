@@ -147,6 +147,13 @@ fn samples_since_9() -> Vec<Message> {
         Message::Headers(vec![header]),
         Message::Draining,
         Message::Resting,
+        Message::Request(Request::Bundle {
+            epoch: EpochNumber(6),
+            sequence: Sequence(7),
+            batches: vec![BatchId { digest, bytes: 8 }],
+        }),
+        Message::Bundle(Bundle(vec![9])),
+        Message::OffStream(true),
     ]
 }
 

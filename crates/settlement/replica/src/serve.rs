@@ -41,7 +41,12 @@ impl Reader {
         let messages = match *request {
             Request::Stretch { epoch, after, gap } => self.stretch(Point { epoch, sequence: after }, gap),
             Request::Batches { epoch, sequence, ref batches } => {
-                self.batches(Point { epoch, sequence }, batches)
+                self.batches(Point { epoch, sequence }, batches).map(singly)
+            }
+            Request::Bundle { epoch, sequence, ref batches } => {
+                let bundled =
+                    |all: Vec<_>| Bundle::of(&all).map_or_else(|| singly(all), |its| vec![Message::Bundle(its)]);
+                self.batches(Point { epoch, sequence }, batches).map(bundled)
             }
             Request::Waypoints { epoch, after, before } => {
                 let certificates = self.waypoints(Point { epoch, sequence: after }, before);
@@ -128,18 +133,17 @@ impl Reader {
         chosen
     }
 
-    fn batches(&self, point: Point, asked: &[BatchId]) -> Result<Vec<Message>, ReadError> {
+    fn batches(&self, point: Point, asked: &[BatchId]) -> Result<Vec<Batch>, ReadError> {
         let mut bytes = 0;
         let fits = |id: &&BatchId| {
             bytes += id.bytes as usize;
             bytes <= FETCH_BYTES_MAX
         };
         let count = asked.iter().take(limits::PROPOSAL_BATCHES_MAX).take_while(fits).count();
-        Ok(self
-            .history
-            .batches(point, &asked[..count])?
-            .into_iter()
-            .map(|batch| Message::Fetched(batch, BatchNumber::default()))
-            .collect())
+        self.history.batches(point, &asked[..count])
     }
+}
+
+fn singly(batches: Vec<Batch>) -> Vec<Message> {
+    batches.into_iter().map(|batch| Message::Fetched(batch, BatchNumber::default())).collect()
 }

@@ -36,7 +36,7 @@ impl Topic {
             Message::Piece(_) => Self::Proposal,
             Message::Note { note, .. } if !note.proposals.is_empty() => Self::Proposal,
             Message::Note { .. } => Self::Note,
-            Message::Batch(..) | Message::Fetched(..) => Self::Batch,
+            Message::Batch(..) | Message::Fetched(..) | Message::Bundle(_) => Self::Batch,
             Message::Manifest(_) | Message::FetchedManifest { .. } => Self::Batch,
             Message::Shown(_) | Message::Entrusted(..) => Self::Batch,
             Message::Heartbeat(_) => Self::Heartbeat,

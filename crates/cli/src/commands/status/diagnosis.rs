@@ -160,6 +160,7 @@ pub fn sample_peer(number: u16) -> switchyard_engine::PeerStatus {
         live: true,
         voting: true,
         draining: false,
+        off_stream: false,
         height: Height(9),
         round_trip_us: None,
         sync_us: 500,

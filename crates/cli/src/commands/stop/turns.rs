@@ -36,6 +36,7 @@ impl Outlook {
             peer.live
                 && peer.voting
                 && !peer.draining
+                && !peer.off_stream
                 && newest.0.saturating_sub(peer.height.0) <= LAG_BLOCKS_MAX
         };
         let borne = status.peers.len().saturating_sub(status.quorum);

@@ -181,6 +181,27 @@ fn an_observer_is_promoted_under_a_new_key_and_the_members_clients_stay_admitted
 }
 
 #[test]
+fn under_raft_an_observer_is_promoted_only_on_its_members_word_and_then_makes_a_majority() {
+    let Net { processes, folder } = &mut Net::start(10);
+    let member = ValidatorId(3);
+    folder.run("switch now --to raft --in-blocks 3").done();
+    crate::observers::fixture::Observer::ready(folder, "--dir standby").kill();
+    processes.kill(member);
+    fs::rename(folder.path("validator-3"), folder.path("dead")).unwrap();
+    let promote =
+        format!("validator promote --from standby --dir validator-3 --member 3 --address {}", free_address());
+    folder.run(&promote).fails(2, "the old validator must be off");
+    assert!(!folder.path("validator-3").exists());
+    folder.run(&format!("{promote} --old-machine-is-off")).done();
+
+    assert_ne!(folder.read("validator-3/validator.key"), folder.read("dead/validator.key"));
+    processes.start(member).unwrap();
+    eventually(|| voters(&folder.run("status").json) == [0, 1, 2, 3]);
+    processes.kill(ValidatorId(0));
+    folder.run("transfer --from 3 --to 1 --amount 1 --validator 3").done();
+}
+
+#[test]
 fn a_promotion_that_was_cut_short_is_not_finished_after_a_later_key() {
     let Net { processes: _running, folder } = &Net::start(10);
     crate::observers::fixture::Observer::ready(folder, "--dir standby").kill();

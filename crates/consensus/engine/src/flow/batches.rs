@@ -12,14 +12,17 @@ use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
 pub(super) const BEHIND_BLOCKS: u64 = 200;
 
 impl Core {
+    pub(super) fn blocks_behind(&self) -> u64 {
+        self.peers.network_height().0.saturating_sub(self.chain.tip.height.0)
+    }
+
     pub(super) fn is_behind(&self) -> bool {
-        self.peers.network_height().0.saturating_sub(self.chain.tip.height.0) > BEHIND_BLOCKS
+        self.blocks_behind() > BEHIND_BLOCKS
     }
 
     /// About how long ago the others were where this validator is, if proposals have kept their pace.
     pub(super) fn lag(&self) -> Duration {
-        let blocks = self.peers.network_height().0.saturating_sub(self.chain.tip.height.0);
-        self.pace.proposal * blocks.min(BEHIND_BLOCKS) as u32
+        self.pace.proposal * self.blocks_behind().min(BEHIND_BLOCKS) as u32
     }
 
     /// The same with the queues on its links, which delay the news of the others' heights too. Pauses that all share
@@ -83,8 +86,9 @@ impl Core {
                 u64::from(self.mempool.add_reported(&self.outlook(), &batch, from, number));
         } else if self.mempool.pool.get(id).is_none() {
             self.counters.batches_fetched += 1;
+            self.stream.fetched_bytes += id.bytes as usize;
             // A laggard names nobody, and a search of its backlog for each batch would keep it behind.
-            if self.is_carrying() && !self.is_behind() {
+            if self.is_carrying() && !self.is_behind() && !self.is_off_stream() {
                 let awaited = self.chain.tree.gathering().flat_map(|node| &node.proposal.batches);
                 let named = awaited.copied().filter(|named| named.id == id).last();
                 named.into_iter().for_each(|named| self.name_withholder(named, None));
@@ -190,6 +194,7 @@ impl Core {
         if was_linked
             && should_have_sent
             && !self.is_behind()
+            && !self.is_off_stream()
             && self.lag() < PIECES_FIRST
             && !self.peers[self.me()].slow
             && !(age.is_some() && self.mempool.quarantine.excuses(self.now, source))

@@ -130,6 +130,11 @@ impl Core {
             }
             Message::Entrusted(batch, number) => self.on_entrusted(from, batch, number),
             Message::Fetched(batch, number) => self.on_fetched(from, batch, number),
+            Message::Bundle(bundle) => match bundle.batches() {
+                Some(all) => all.into_iter().for_each(|batch| self.on_fetched(from, batch, Default::default())),
+                None => self.peers.convict(self.now, from, &"its bundle holds no batches"),
+            },
+            Message::OffStream(is_off) => self.peers[from].is_off_stream = is_off,
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
             Message::Shown(batches) => self.on_shown(from, batches),
@@ -210,6 +215,9 @@ impl Core {
             self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
             self.heartbeats.take_link();
             self.announce_drain_to(peer);
+            if self.is_off_stream() {
+                self.tell_of_stream(peer);
+            }
             self.send_own_batches(peer);
             self.repeat_votes(Recipient::One(peer));
         } else {

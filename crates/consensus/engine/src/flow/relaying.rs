@@ -31,6 +31,7 @@ impl Core {
         let has_left_8 = self.chain.epochs.current().version > FormatVersion::V4;
         let has_use = |&its: &ValidatorId| {
             peers.is_live(now, its)
+                && !peers[its].is_off_stream
                 && peers[its].pursuit.behind <= PIECE_LIFETIME
                 && !(has_left_8 && is_dated(its) && self.config.release.wire.newest >= TIERS_WIRE_MIN)
         };
@@ -114,6 +115,7 @@ impl Core {
         if self.peers.is_convicted(self.now, from) {
             return;
         }
+        self.stream.piece_bytes += piece.frame.len();
         if self.router.is_spare(piece) {
             self.mempool.pool.wasted.waste(Waste::SparePiece, piece.frame.len());
         }

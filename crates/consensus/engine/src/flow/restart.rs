@@ -93,6 +93,7 @@ impl Core {
             own_batches: Default::default(),
             gathering: Default::default(),
             drain: None,
+            stream: Default::default(),
             returning_since: Some(now),
             early: vec![Default::default(); committee.numbers()],
             evidence,

@@ -3,10 +3,9 @@
 
 use std::time::Duration;
 
+use super::stream::NEAR_BLOCKS;
 use super::*;
 
-/// About a tenth of a second on a busy network.
-const LAG_BLOCKS_MAX: u64 = 8;
 /// Some clients may have no other validator, so one that gains no further serves them after so long.
 const RETURN_MAX: Duration = ms(5000);
 
@@ -21,6 +20,6 @@ impl Core {
 
     pub(super) fn is_returning(&self) -> bool {
         self.returning_since.is_some_and(|since| self.now - since < RETURN_MAX)
-            && self.peers.network_height().0.saturating_sub(self.chain.tip.height.0) > LAG_BLOCKS_MAX
+            && (self.blocks_behind() > NEAR_BLOCKS || self.is_off_stream())
     }
 }

@@ -1,5 +1,7 @@
 //! Asks peers for what the chain lacks, and answers their requests.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use switchyard_protocol::Recipient;
 
@@ -10,9 +12,12 @@ use crate::sync::lineage::is_on_another_chain;
 use crate::sync::server::answer_from_memory;
 use crate::wire::{Lane, Offer, Position, Request};
 
-/// If a third of 49 validators catch up at once, the others can give each about 40 MB a second, which is twice
-/// the night's load (journal/bugs/laggards-waited-for-the-busiest.md).
-const STRAINED_ASKERS_MAX: usize = 8;
+/// Any more askers share the rate of so many, which among 49 is 32 MB a second. Under a heavy load it is 8, since the line is
+/// nearly full already, and after a mass restart the quorum needs every validator that stayed up.
+const ASKERS_SERVED_IN_FULL: usize = 8;
+const ASKERS_SERVED_IN_FULL_UNDER_LOAD: usize = 2;
+/// However many ask, a quorum together sends each this many times the load, so that all gain.
+const GAIN_MIN: f64 = 1.25;
 
 impl Core {
     pub(super) fn fetch_missing(&mut self) {
@@ -23,6 +28,9 @@ impl Core {
         let may_be_in_pieces = self.router.awaits_pieces() && !is_behind && self.lag() < tuning::PIECES_FIRST;
         let patience = if may_be_in_pieces { tuning::PIECES_FIRST } else { ms(0) };
         let patience = patience.max(self.peers.line.delay());
+        let (is_off_stream, leader) = (self.is_off_stream(), self.epoch.last_proposer);
+        let leader = self.leader.filter(|_| !is_off_stream).or(leader).filter(|_| self.has_steady_leader());
+        self.peers.awaited_by_all = self.router.busy.iter().chain(leader).filter(|_| !crate::old("spare")).collect();
         let Self { now, chain, mempool: Mempool { pool, arrears, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
             now: *now,
@@ -34,6 +42,7 @@ impl Core {
             is_urgent: arrears.overdue.is_some(),
             patience,
             has_just_started,
+            is_off_stream,
             guides,
         });
         self.await_waypoints();
@@ -85,23 +94,20 @@ impl Core {
         }
     }
 
-    /// Any more askers share the rate of so many. After a mass restart the network needs every validator that stayed up, so
-    /// a strained one serves less. It must not dawdle, though, since a laggard commits nothing past the answer that it awaits.
-    fn askers_served_in_full(&self) -> usize {
-        if self.peers[self.me()].strain > tuning::STRAIN_IGNORED / 2 {
-            STRAINED_ASKERS_MAX
-        } else {
-            usize::MAX
-        }
+    /// How long an answer of so many `bytes` holds up the next, if so many `askers` share what the live traffic leaves.
+    fn share_time(&self, bytes: usize, askers: usize) -> Duration {
+        let (load, committee) = (&self.mempool.load, self.peers.committee());
+        let is_heavy = load.weight(self.now) > 1.0 && !crate::old("share");
+        let in_full = if is_heavy { ASKERS_SERVED_IN_FULL_UNDER_LOAD } else { ASKERS_SERVED_IN_FULL };
+        let servers = committee.quorum(FaultModel::Byzantine).saturating_sub(1).max(1);
+        let least_rate = (GAIN_MIN * load.bytes_per_second(self.now) / servers as f64).max(1.0);
+        serving_time(committee, bytes * askers / in_full).min(Duration::from_secs_f64(bytes as f64 / least_rate))
     }
 
     pub fn on_served(&mut self, peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize) {
-        let bytes = frames.iter().map(Bytes::len).sum();
-        let (cost_bytes, askers_max) = (read_bytes.max(bytes), self.askers_served_in_full());
-        self.server.finish(self.now, peer, cost_bytes, |sharers| {
-            let processor_time = serving_time(self.peers.committee(), cost_bytes * sharers / askers_max);
-            self.peers.line.copy_time(bytes * sharers).max(processor_time)
-        });
+        let (bytes, askers) = (frames.iter().map(Bytes::len).sum(), self.server.sharers_with(self.now, peer));
+        let line_time = self.peers.line.copy_time(bytes * askers).max(self.share_time(bytes, askers));
+        self.server.finish(self.now, peer, read_bytes.max(bytes), line_time);
         for frame in frames {
             self.outbox.push(Output::Send { to: Recipient::One(peer), lane: Lane::Bulk, frame });
         }

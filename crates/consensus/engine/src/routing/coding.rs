@@ -18,11 +18,13 @@ pub struct Coding {
     pub deals: Vec<(Deal, bool)>,
     /// What the job that is out may hold of others' parcels.
     pub bytes: usize,
+    /// See [`Abridger::joined`].
+    pub joined: Time,
 }
 
 impl Default for Coding {
     fn default() -> Self {
-        Self { abridger: Some(Abridger::default()), deals: Vec::new(), bytes: 0 }
+        Self { abridger: Some(Abridger::default()), deals: Vec::new(), bytes: 0, joined: Time(0) }
     }
 }
 
@@ -36,6 +38,7 @@ impl Router {
         let has_work = !self.coding.deals.is_empty() || self.hands.values().any(|hand| hand.has_whole());
         let mut tables =
             Tables { abridger: self.coding.abridger.take_if(|_| has_work)?, told: Default::default() };
+        tables.abridger.joined = self.coding.joined;
         let mut parcels = Vec::new();
         while self.coding.bytes < JOB_BYTES_MAX
             && let Some(hand) =

@@ -269,6 +269,10 @@ impl Router {
 
     fn revise(&mut self, now: Time, place: (EpochNumber, Round, Sequence), outbox: &mut Outbox) {
         let circles = self.draw(now);
+        let is_new = |member| self.own_plan().is_some_and(|plan| plan.circle_of(member).is_none());
+        if circles.iter().flat_map(Circle::members).any(is_new) && !crate::old("keys") {
+            self.coding.joined = now;
+        }
         if self.own_plan().is_none_or(|plan| plan.epoch != place.0 || plan.circles != circles) {
             let crowd = self.committee.size().saturating_sub(REVISION_GAP_FROM) as u32;
             self.next_revision = now + REVISION_GAP_PER_VALIDATOR * crowd;

@@ -48,12 +48,12 @@ impl CatchUp {
     }
 
     pub fn run(&mut self, context: &mut Fetching, requester: &mut Requester) {
-        let Fetching { now, chain, has_just_started, .. } = *context;
+        let Fetching { now, chain, has_just_started, is_off_stream, .. } = *context;
         let (tree, position, reach) = (&chain.tree, chain.position(), chain.tree.final_reach());
         let gathered = tree.gathering().filter(|node| node.is_final());
         let backlog_bytes: usize = gathered.map(|node| node.proposal.batch_bytes()).sum();
         let least = if requester.has_backlog { FETCH_BYTES_MAX } else { BACKLOG_BYTES };
-        requester.has_backlog = context.is_behind || backlog_bytes > least;
+        requester.has_backlog = context.is_behind || is_off_stream || backlog_bytes > least;
         // Room that only undecided forks fill is no reason to wait: a certificate is what frees it.
         let gathering = reach > position.sequence;
         let stuck = gathering && now - self.moved > CATCH_UP_STUCK;
@@ -68,7 +68,7 @@ impl CatchUp {
             |peer: ValidatorId| peers[peer].ahead_since.is_some_and(|since| now - since >= patience(peers));
         let holders: ValidatorSet = context
             .reached(after.next())
-            .filter(|&peer| has_gap || has_just_started || has_led(peer))
+            .filter(|&peer| has_gap || has_just_started || is_off_stream || has_led(peer))
             .collect();
         // While batches are being gathered, the request may only be waiting behind them in the peer's queue.
         let far = self.asked_near_after.is_some_and(|last| stuck || !has_ample_after(tree, last));

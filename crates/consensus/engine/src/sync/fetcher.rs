@@ -14,6 +14,7 @@ use crate::mempool::pool::Pool;
 use crate::peers::Peers;
 use crate::tuning::{FETCH_POLL, FETCH_REST_PER_BATCH, LARGE_BATCH_GRACE, REORDER_GRACE};
 use crate::voting::outbox::Outbox;
+use crate::wire::dialect::LAGGARDS_WIRE_MIN;
 use crate::wire::{FETCH_BYTES_MAX, Message, Offer, Position, Request};
 
 const PROPOSALS_ASKED_MAX: usize = 8;
@@ -46,6 +47,8 @@ pub struct Fetching<'a> {
     pub patience: Duration,
     /// A validator that has just started is sure to have missed whatever its peers hold beyond it.
     pub has_just_started: bool,
+    /// So is one that is sent no pieces.
+    pub is_off_stream: bool,
     /// The only peers whose certified chains it may take for its own, if not all will do.
     pub guides: Option<ValidatorSet>,
 }
@@ -72,9 +75,17 @@ impl Fetching<'_> {
         sources: Sources,
         request: Request,
     ) -> bool {
-        let (chosen, message) =
-            (requester.ask(self.now, self.peers, items, sources), Message::Request(request));
-        chosen.iter().for_each(|&peer| self.outbox.send_to(peer, &message));
+        let chosen = requester.ask(self.now, self.peers, items, sources);
+        for &peer in &chosen {
+            let may_bundle = requester.has_backlog && self.peers[peer].wire >= Some(LAGGARDS_WIRE_MIN) && !crate::old("bundle");
+            let request = match request.clone() {
+                Request::Batches { epoch, sequence, batches } if may_bundle => {
+                    Request::Bundle { epoch, sequence, batches }
+                }
+                other => other,
+            };
+            self.outbox.send_to(peer, &Message::Request(request));
+        }
         !chosen.is_empty()
     }
 }
@@ -123,7 +134,7 @@ impl Fetcher {
         }
         let is_rested = now >= self.rested;
         if is_rested {
-            self.requester.retain(now, |item| match item {
+            self.requester.retain(now, context.peers.committee().liars_max(), |item| match item {
                 Item::Batch(id) => pool.is_pinned(id) && pool.get(id).is_none(),
                 Item::Proposal(id) => tree.wants.contains_key(&id),
                 Item::Stretch(after) => after == tree.final_reach() || Some(after) == tree.trail_end(),
@@ -210,10 +221,11 @@ impl Fetcher {
 fn sources_of_batches(context: &Fetching, node: &Node) -> Sources {
     let reached: ValidatorSet = context.reached(node.proposal.sequence).collect();
     // Liars may claim any position, so a few claims count only for a final proposal.
-    let is_committed = node.is_final() || reached.len() > context.peers.committee().liars_max();
+    let is_common = reached.len() > context.peers.committee().liars_max();
+    let is_committed = node.is_final() || is_common;
     let holders = reached.iter().filter(|_| is_committed).chain(node.backers.iter()).collect();
     Sources {
-        author: Some(node.proposal.proposer),
+        author: (!is_common || crate::old("spare")).then_some(node.proposal.proposer),
         holders,
         scarce: !is_committed,
         urgent: context.is_urgent,

@@ -24,6 +24,8 @@ const HEDGED_PEERS: usize = 3;
 const HEDGED_BYTES_MAX: usize = 96 << 10;
 /// One attempt in so many goes beyond the known holders.
 const ANYBODY_EVERY: u32 = 6;
+/// In a backlog, so many attempts spare the peers that have the most to do.
+const SPARING_ATTEMPTS: u32 = 2;
 /// The most that slow disks add to the wait for an answer.
 const SLOW_DISK_ALLOWED: Duration = Duration::from_millis(500);
 
@@ -95,6 +97,8 @@ pub struct Requester {
     /// Counts batches alone.
     line: Throughput,
     pub has_backlog: bool,
+    /// More peers than can lie are late, and yet keep sending. So the line has narrowed, and asking again would only fill it.
+    is_crawling: bool,
 }
 
 /// How long a peer that holds an item is given to send it.
@@ -114,7 +118,7 @@ impl Requester {
     }
 
     /// Forgets the requests for what is no longer missing.
-    pub fn retain(&mut self, now: Time, is_missing: impl Fn(Item) -> bool) {
+    pub fn retain(&mut self, now: Time, liars_max: usize, is_missing: impl Fn(Item) -> bool) {
         let (mut arrived_bytes, mut awaited_bytes) = (0, 0);
         for (item, asked) in self.asked.extract_if(|item, _| !is_missing(*item)) {
             self.windows.entry(asked.peer).or_default().take_answer(now, asked.departure, item.batch_bytes());
@@ -122,6 +126,13 @@ impl Requester {
         }
         if arrived_bytes > 0 {
             self.line.record(now, arrived_bytes);
+        }
+        let is_late = |(item, asked): &(&Item, &Asked)| item.batch_bytes() > 0 && !asked.is_awaited(now, &self.line);
+        let late: ValidatorSet = self.asked.iter().filter(is_late).map(|(_, asked)| asked.peer).collect();
+        let sending = late.iter().filter(|peer| self.windows.get(peer).is_some_and(|its| its.is_sending(now)));
+        self.is_crawling = self.has_backlog && sending.count() > liars_max;
+        if self.is_crawling {
+            self.line.note_overdue();
         }
         self.windows.values_mut().for_each(Window::clear_awaited);
         for (item, asked) in &self.asked {
@@ -157,7 +168,7 @@ impl Requester {
         sources: Sources,
     ) -> Vec<ValidatorId> {
         let batch_bytes = items.iter().map(|item| item.batch_bytes()).sum();
-        if self.has_backlog && batch_bytes > 0 && !self.line.has_room() {
+        if self.has_backlog && batch_bytes > 0 && (self.is_crawling || !self.line.has_room()) {
             return Vec::new();
         }
         let mut asked = self.asked.get(&items[0]).copied().unwrap_or_default();
@@ -169,8 +180,8 @@ impl Requester {
         }
         let is_live = |&holder: &ValidatorId| peers.is_peer(holder) && peers.is_live(now, holder);
         let mut sources = Sources { holders: sources.holders.iter().filter(is_live).collect(), ..sources };
-        if self.has_backlog && asked.attempts == 0 {
-            sources.holders = peers.spare_overworked(sources.holders);
+        if self.has_backlog && asked.attempts < SPARING_ATTEMPTS {
+            sources.holders = peers.spare(sources.holders);
         }
         let bytes: usize = items.iter().map(|item| item.bytes()).sum();
         let is_scarce = sources.scarce && !sources.holders.is_empty();
@@ -262,7 +273,7 @@ mod tests {
                 peers.set_link(now, peer, true);
                 peers.hear(now, peer);
             }
-            requester.retain(now, |_| true);
+            requester.retain(now, 16, |_| true);
             assert!(requester.is_due(now, item));
             let asked = requester.ask(now, &mut peers, &[item], sources);
             assert!(!requester.is_due(now, item));
@@ -313,7 +324,7 @@ mod tests {
                 peers.set_link(now, peer, true);
                 peers.hear(now, peer);
             }
-            requester.retain(now, |item| missing.contains(&item));
+            requester.retain(now, peers.committee().liars_max(), |item| missing.contains(&item));
             let sources = Sources { holders: peers.linked(), ..Sources::default() };
             for &item in &missing {
                 if requester.is_due(now, item) {

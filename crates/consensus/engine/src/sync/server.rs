@@ -18,7 +18,7 @@ const ANSWER_BYTES_MIN: usize = 8 << 10;
 
 fn bytes_of(request: &Request) -> usize {
     let listed = match request {
-        Request::Batches { batches, .. } | Request::Shown { batches } => size_of_val(&batches[..]),
+        Request::Batches { batches, .. } | Request::Bundle { batches, .. } | Request::Shown { batches } => size_of_val(&batches[..]),
         _ => 0,
     };
     size_of::<Request>() + listed
@@ -41,7 +41,7 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
             let message = |proposals| Message::Proposals { epoch: own_epoch, proposals, certificate: None };
             Some(proposals.map(message).into_iter().collect())
         }
-        Request::Batches { epoch, sequence, ref batches } if (epoch, sequence) > (own_epoch, certified) => {
+        Request::Batches { epoch, sequence, ref batches } | Request::Bundle { epoch, sequence, ref batches } if (epoch, sequence) > (own_epoch, certified) => {
             Some(
                 batches
                     .iter()
@@ -159,20 +159,17 @@ impl Server {
         Some((peer, request))
     }
 
-    /// `cost_bytes` is what was sent, or what was read from disk if that is more. `line_time` is how long the answer takes on
-    /// a full line, if so many askers share what is left for them.
-    pub fn finish(
-        &mut self,
-        now: Time,
-        peer: ValidatorId,
-        cost_bytes: usize,
-        line_time: impl Fn(usize) -> Duration,
-    ) {
-        let cost = serving_time(self.committee, cost_bytes.max(ANSWER_BYTES_MIN));
+    /// How many are being served, with `peer`.
+    pub fn sharers_with(&self, now: Time, peer: ValidatorId) -> usize {
         let is_rival =
             |(index, asker): &(usize, &Asker)| *index != peer.index() && !asker.debt.owed(now).is_zero();
-        let sharers = 1 + self.askers.iter().enumerate().filter(is_rival).count();
-        let cost = cost.max(line_time(sharers));
+        1 + self.askers.iter().enumerate().filter(is_rival).count()
+    }
+
+    /// `cost_bytes` is what was sent, or what was read from disk if that is more. `line_time` is how long the answer takes at
+    /// the peer's share of the line.
+    pub fn finish(&mut self, now: Time, peer: ValidatorId, cost_bytes: usize, line_time: Duration) {
+        let cost = serving_time(self.committee, cost_bytes.max(ANSWER_BYTES_MIN)).max(line_time);
         let asker = &mut self.askers[peer.index()];
         self.in_service -= usize::from(std::mem::take(&mut asker.in_service));
         asker.debt.charge(now, cost);
@@ -198,7 +195,7 @@ mod tests {
                     server.enqueue(peer, Request::Recovery { era: Era::default() });
                 }
                 while let Some((peer, _)) = server.start(now) {
-                    server.finish(now, peer, 10_000, |sharers| line_time * sharers as u32);
+                    server.finish(now, peer, 10_000, line_time * server.sharers_with(now, peer) as u32);
                     answers += 1;
                 }
             }

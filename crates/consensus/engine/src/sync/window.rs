@@ -19,9 +19,12 @@ const ITEMS_MAX: usize = 256;
 const HANDLING: Duration = ms(20);
 /// Each answer that supports no larger window takes this part of its size off it.
 const DECAY_PARTS: usize = 8;
+/// A peer that has sent no batch for so long is not merely slow.
+const SILENCE_MAX: Duration = ms(1500);
 
 #[derive(Clone, Copy, Default)]
 pub struct Window {
+    last_batch: Option<Time>,
     bytes: usize,
     /// All that the peer has sent.
     delivered_bytes: usize,
@@ -44,6 +47,10 @@ impl Window {
         self.awaited_bytes < bytes && self.awaited_items < ITEMS_MAX
     }
 
+    pub fn is_sending(&self, now: Time) -> bool {
+        self.last_batch.is_some_and(|then| now - then < SILENCE_MAX)
+    }
+
     pub fn depart(&self, now: Time, distance: Duration) -> Departure {
         Departure { time: now, delivered_bytes: self.delivered_bytes, round_trip: distance + HANDLING }
     }
@@ -59,6 +66,9 @@ impl Window {
 
     pub fn take_answer(&mut self, now: Time, departure: Departure, bytes: usize) {
         self.delivered_bytes += bytes;
+        if bytes > 0 {
+            self.last_batch = Some(now);
+        }
         let Departure { time, delivered_bytes, round_trip } = departure;
         let (sent, took) = (self.delivered_bytes - delivered_bytes, (now - time).max(round_trip));
         let per_round_trip = sent as u128 * round_trip.as_micros() / took.as_micros();

@@ -49,8 +49,8 @@ struct Tenancy {
 
 impl Tenancy {
     /// A new key's first parcels may be overtaken, or wait to be mended, so it is told with each.
-    fn tells(&mut self, now: Time) -> bool {
-        let is_due = now - self.since < PIECE_LIFETIME / 2 || now - self.told > PIECE_LIFETIME;
+    fn tells(&mut self, now: Time, joined: Time) -> bool {
+        let is_due = self.told < joined || now - self.since < PIECE_LIFETIME / 2 || now - self.told > PIECE_LIFETIME;
         if is_due {
             self.told = now;
         }
@@ -65,6 +65,8 @@ pub struct Abridger {
     slot_of: Map<Key, u16>,
     /// The slot that was last considered for a new key.
     tried: usize,
+    /// When a peer last joined the author's plan. It may know no key, so each is told again.
+    pub joined: Time,
 }
 
 impl Abridger {
@@ -80,7 +82,7 @@ impl Abridger {
                 let (&key, keyless) = encoding.split_first_chunk().expect("a submission has a key");
                 let slot = has_slots.then(|| self.slot_for(now, key)).flatten();
                 if let Some(slot) = slot
-                    && self.slots[usize::from(slot)].tells(now)
+                    && self.slots[usize::from(slot)].tells(now, self.joined)
                     && !std::mem::replace(&mut is_told[usize::from(slot)], true)
                 {
                     told.push((slot, key));

@@ -15,16 +15,19 @@ use crate::peers::Peers;
 use crate::{Output, Route};
 
 const HEARTBEAT: &[u8] = &[3];
+pub(super) const BUNDLE: &[u8] = &[34];
 const TRIAL_HEARTBEAT: &[u8] = b"\xf0trial";
 
 /// The first wire version whose parcels have tiers.
 pub const TIERS_WIRE_MIN: u16 = 9;
+/// The first that has bundles, and lets a validator leave the stream.
+pub const LAGGARDS_WIRE_MIN: u16 = 9;
 
 fn is_trial(wire: u16) -> bool {
     Build::TRIAL.is_some_and(|trial| wire >= trial.wire.newest)
 }
 
-/// Appends `output`, with any frame in the version of the link that it takes. A piece that the link's version lacks is lost.
+/// Appends `output`, with any frame in the version of the link that it takes. A piece or a bundle that the link's version lacks is lost.
 pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
     if let Output::Send { to: Recipient::One(peer), frame, .. } = &mut output
         && peers[*peer].wire.is_some_and(is_trial)
@@ -34,7 +37,7 @@ pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
     }
     let cannot_read = |peer: ValidatorId, frame: &[u8]| {
         peers[peer].wire.is_some_and(|wire| wire < TIERS_WIRE_MIN)
-            && Piece::shape_in(frame).is_some_and(|shape| shape.is_tiered())
+            && (frame.starts_with(BUNDLE) || Piece::shape_in(frame).is_some_and(|shape| shape.is_tiered()))
     };
     match &mut output {
         Output::Send { to: Recipient::One(peer), frame, .. } if cannot_read(*peer, frame) => return,

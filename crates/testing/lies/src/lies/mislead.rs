@@ -25,7 +25,7 @@ impl Lie for Mislead {
                 heartbeat.position.sequence.0 += LEAD;
                 heartbeat.position.height.0 += LEAD;
             }
-            Message::Proposals { .. } | Message::Fetched(..) | Message::Stored(_) => {
+            Message::Proposals { .. } | Message::Fetched(..) | Message::Bundle(_) | Message::Stored(_) => {
                 match pen.dice.below(4) {
                     0 => return pen.send_after(TRICKLE, to, &message),
                     1 => message = Message::Pruned,
@@ -53,7 +53,7 @@ fn alter(pen: &mut Pen, message: &mut Message) {
             flip(&mut bytes);
             *batch = Batch::new(bytes.into()).expect("its size is unchanged");
         }
-        Message::Stored(bytes) => flip(bytes),
+        Message::Stored(bytes) | Message::Bundle(switchyard_engine::wire::Bundle(bytes)) => flip(bytes),
         _ => {}
     }
 }

@@ -30,7 +30,7 @@ impl Lie for FeignPruning {
         let honest_shown = match &message {
             Message::Vote { statement, .. } if statement.slot.kind == SEAL => 0,
             Message::Quorum { .. } | Message::Proposals { .. } => 0,
-            Message::Vote { .. } | Message::Note { .. } | Message::Fetched(..) => {
+            Message::Vote { .. } | Message::Note { .. } | Message::Fetched(..) | Message::Bundle(_) => {
                 pen.epoch.quorum().saturating_sub(pen.liars().len())
             }
             _ => usize::MAX,

@@ -23,7 +23,7 @@ impl Lie for Withhold {
         };
         match message {
             Message::Batch(..) => pen.send(&to.iter().copied().filter(gets_it).collect::<Vec<_>>(), &message),
-            Message::Fetched(..) => {}
+            Message::Fetched(..) | Message::Bundle(_) => {}
             _ => pen.send(to, &message),
         }
     }

@@ -228,6 +228,7 @@ impl Cluster {
         let (before, counted) = (view_changes(self), counters(self));
         self.usage = Usage::default();
         self.sent_bytes.clear();
+        self.received_bytes.clear();
         self.spread.times.clear();
         self.crowds.iter_mut().for_each(|paying| paying.tally = Tally::default());
         self.run_for(span);

@@ -167,6 +167,7 @@ impl Cluster {
             self.limited(machine).unpaid += cost;
             self.usage.bytes_by_lane[label.lane as usize] += frame.len() as u64;
             *self.sent_bytes.entry(machine).or_default() += frame.len() as u64;
+            *self.received_bytes.entry(to).or_default() += frame.len() as u64;
             self.launch(
                 Time(0) + through,
                 (machine, to),

@@ -179,7 +179,8 @@ pub struct Cluster {
     downlinks: Vec<Downlink>,
     usage: Usage,
     /// By machine, since the last measurement began.
-    sent_bytes: BTreeMap<MachineId, u64>,
+    pub sent_bytes: BTreeMap<MachineId, u64>,
+    pub received_bytes: BTreeMap<MachineId, u64>,
     spread: spread::Spread,
     agenda: Agenda<Event>,
     trace: Option<Trace>,
@@ -219,6 +220,7 @@ impl Cluster {
             downlinks: setup.hardware.map(downlinks).unwrap_or_default(),
             usage: Usage::default(),
             sent_bytes: BTreeMap::new(),
+            received_bytes: BTreeMap::new(),
             spread: Default::default(),
             agenda: Agenda::new(),
             setup,

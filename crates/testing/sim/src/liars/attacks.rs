@@ -51,7 +51,7 @@ pub fn withholder(starved: Starved, accomplices: ValidatorSet) -> Liar {
         let is_starved = (pen.leader == Some(to)) == (starved == Starved::Leader);
         match message {
             Message::Batch(..) if is_starved && !accomplices.contains(to) => Vec::new(),
-            Message::Fetched(..) => Vec::new(),
+            Message::Fetched(..) | Message::Bundle(_) => Vec::new(),
             _ => vec![message],
         }
     })

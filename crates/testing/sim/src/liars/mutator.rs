@@ -43,6 +43,7 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
             mutate_bytes(pen.dice, &mut bytes);
             *batch = Batch::new(bytes.into()).unwrap_or(batch.clone());
         }
+        Message::Bundle(bundle) => mutate_bytes(pen.dice, &mut bundle.0),
         Message::FetchedManifest { origin, .. } | Message::Request(Request::Manifest { origin, .. })
             if pen.dice.percent(50) =>
         {
@@ -68,7 +69,7 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
         ) => {
             nudge(pen.dice, &mut after.0);
         }
-        Message::Request(Request::Batches { sequence, .. }) => nudge(pen.dice, &mut sequence.0),
+        Message::Request(Request::Batches { sequence, .. } | Request::Bundle { sequence, .. }) => nudge(pen.dice, &mut sequence.0),
         Message::Proposals { certificate: Some(quorum), .. } if pen.dice.percent(50) => {
             mutate_quorum(pen, quorum)
         }

@@ -116,7 +116,7 @@ fn batches_that_only_one_validator_gets_depose_no_honest_leader() {
         for liar in [5, 6] {
             let lie = |_: &mut liars::Pen, to: ValidatorId, message| match &message {
                 Message::Batch(batch, _) if usize::from(batch.id().digest.0[0]) % 7 != to.index() => vec![],
-                Message::Fetched(..) => vec![],
+                Message::Fetched(..) | Message::Bundle(_) => vec![],
                 _ => vec![message],
             };
             cluster.corrupt(liar, Box::new(lie));

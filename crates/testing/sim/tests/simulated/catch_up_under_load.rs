@@ -85,7 +85,7 @@ fn a_liar_that_claims_a_slow_disk_does_not_lengthen_a_laggards_wait_for_it() {
             heartbeat.sync_us = 16_000_000;
             Some(vec![message])
         }
-        Message::Proposals { .. } | Message::Fetched(..) => Some(Vec::new()),
+        Message::Proposals { .. } | Message::Fetched(..) | Message::Bundle(_) => Some(Vec::new()),
         _ => None,
     });
     cluster.impose(Rule::between(&[3], &[1, 2], Effect::Delay(millis(30))));
@@ -95,7 +95,8 @@ fn a_liar_that_claims_a_slow_disk_does_not_lengthen_a_laggards_wait_for_it() {
 }
 
 /// Its first requests are answered at 1 Gbit/s. What it then still lacks takes about 25 s on a line of 4 Mbit/s.
-fn catch_up_on_a_line_that_narrows(limit: std::time::Duration) {
+#[test]
+fn a_laggard_whose_line_narrows_does_not_fill_it_with_repeated_requests() {
     let hardware = |mbit| Hardware::new(8.0, mbit);
     let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..Setup::on(hardware(1000.0), "pbft", 4) });
     let laggard = cluster.others(&[cluster.leader().unwrap()])[2];
@@ -113,18 +114,7 @@ fn catch_up_on_a_line_that_narrows(limit: std::time::Duration) {
     cluster.set_load(Some(millis(50)));
     cluster.expect("it has a third", SOON, |cluster| cluster.height(laggard) > Some(Height(missed.0 / 3)));
     cluster.set_hardware(laggard, hardware(4.0));
-    cluster.expect("it catches up", limit, |cluster| cluster.height(laggard) >= Some(missed));
-}
-
-#[test]
-fn a_laggard_catches_up_although_its_line_narrows() {
-    catch_up_on_a_line_that_narrows(seconds(150));
-}
-
-#[test]
-#[should_panic(expected = "expected that it catches up")]
-fn known_bug_a_laggard_whose_line_narrows_first_fills_it_with_repeated_requests() {
-    catch_up_on_a_line_that_narrows(seconds(50));
+    cluster.expect("it catches up", seconds(50), |cluster| cluster.height(laggard) >= Some(missed));
 }
 
 /// When it may vote, it still lacks all that was committed while it fetched what it had missed.

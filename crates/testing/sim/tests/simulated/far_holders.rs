@@ -31,7 +31,7 @@ impl Plot {
             let reports = reports.clone();
             lie_with(&mut cluster, liar, move |_, mut message| {
                 match &mut message {
-                    Message::Batch(..) | Message::Fetched(..) => {
+                    Message::Batch(..) | Message::Fetched(..) | Message::Bundle(_) => {
                         return Some(Vec::new());
                     }
                     Message::Heartbeat(its) => {

@@ -143,7 +143,7 @@ fn a_batch_is_obtained_although_a_liar_answers_with_other_bytes() {
     on_byzantine_protocols(4, |cluster| {
         let other = batch_of(&cluster.payment(1));
         lie_with(cluster, 2, move |_, message| {
-            matches!(message, Message::Fetched(..))
+            matches!(message, Message::Fetched(..) | Message::Bundle(_))
                 .then(|| vec![Message::Fetched(other.clone(), BatchNumber::default())])
         });
         cluster.impose(Rule::one_way(&[1], &[3], Effect::Lose).only(&[Topic::Batch]));

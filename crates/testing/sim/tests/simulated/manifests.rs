@@ -18,7 +18,7 @@ fn keep_queues_from_the_leader(protocol: &'static str, validators: usize, queue_
                 (heartbeat.overdue, heartbeat.holdings) = Default::default();
                 vec![Message::Heartbeat(heartbeat)]
             }
-            Message::Fetched(..) | Message::FetchedManifest { .. } => Vec::new(),
+            Message::Fetched(..) | Message::Bundle(_) | Message::FetchedManifest { .. } => Vec::new(),
             message => vec![message],
         };
         cluster.corrupt(liar, Box::new(lie));
@@ -103,7 +103,7 @@ fn with_liars_that_shun_the_leader(
                 }
                 vec![Message::Heartbeat(heartbeat)]
             }
-            Message::Fetched(..) | Message::FetchedManifest { .. } => Vec::new(),
+            Message::Fetched(..) | Message::Bundle(_) | Message::FetchedManifest { .. } => Vec::new(),
             message => vec![message],
         };
         cluster.corrupt(liar, Box::new(lie));

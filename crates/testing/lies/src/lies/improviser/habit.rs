@@ -120,7 +120,7 @@ impl Subject {
             Message::Heartbeat(_) => Self::Heartbeat,
             Message::Pong { .. } => Self::Pong,
             Message::Request(_) | Message::Lacking { .. } => Self::Request,
-            Message::Fetched(..) | Message::Proposals { .. } | Message::Stored(_) => Self::Answer,
+            Message::Fetched(..) | Message::Bundle(_) | Message::Proposals { .. } | Message::Stored(_) => Self::Answer,
             Message::Piece(_) | Message::Quorum { .. } => Self::Relayed,
             _ => Self::Other,
         }

@@ -1,0 +1,95 @@
+//! A validator either takes the live stream of pieces or fetches what has been committed, and does not do both for long.
+//!
+//! Both together are more than a busy line carries. It then loses pieces, and so must go on fetching. Fetching alone takes about
+//! half the bytes of the stream, and no signature checks. So a laggard asks the authors to leave it out of their plans, and asks
+//! to be let in once it has nearly caught up (journal/decisions/laggards-leave-the-stream.md).
+
+use std::time::Duration;
+
+use switchyard_protocol::Probation;
+
+use super::*;
+use crate::wire::dialect::LAGGARDS_WIRE_MIN;
+
+/// About a tenth of a second on a busy network. A validator that stays further behind is in no quorum.
+pub(super) const NEAR_BLOCKS: u64 = 8;
+/// One that takes longer to get where the others are leaves. They would drop it after a second anyway.
+const PURSUIT_MAX: Duration = ms(600);
+/// One that is far from all its peers gets no nearer by fetching, and joins after so long.
+const APPROACH_MAX: Duration = ms(2000);
+/// If nothing commits for so long, the network is idle, or waits for this validator's vote.
+const STALL: Duration = ms(150);
+/// How long it stays out at least. Each relapse lengthens that.
+const REST_FIRST: Duration = ms(250);
+const REST_MAX: Duration = ms(16_000);
+/// It leaves after so many spans in a row with both kinds of traffic. That outlasts the overlap as it joins.
+const SPAN: Duration = ms(500);
+const DOUBLED_SPANS_MAX: u32 = 3;
+/// Less than this in a span fills no line that could carry a busy network.
+const DOUBLED_BYTES_MIN: usize = 256 << 10;
+
+#[derive(Default)]
+pub struct Stream {
+    rest: Probation,
+    /// A height that it has yet to reach, and when it heard that the others were there.
+    goal: Option<(Height, Time)>,
+    /// When it was last too far behind to have any use for pieces.
+    far: Time,
+    span_began: Time,
+    pub piece_bytes: usize,
+    pub fetched_bytes: usize,
+    doubled_spans: u32,
+}
+
+impl Stream {
+    fn is_doubled(&mut self, now: Time, is_near: bool) -> bool {
+        if now - self.span_began >= SPAN {
+            let bytes = [&mut self.piece_bytes, &mut self.fetched_bytes].map(std::mem::take);
+            let (less, more) = (bytes[0].min(bytes[1]), bytes[0].max(bytes[1]));
+            let is_doubled = !is_near && less >= DOUBLED_BYTES_MIN && 3 * less >= more;
+            (self.span_began, self.doubled_spans) = (now, if is_doubled { self.doubled_spans + 1 } else { 0 });
+        }
+        self.doubled_spans >= DOUBLED_SPANS_MAX
+    }
+}
+
+impl Core {
+    pub(super) fn is_off_stream(&self) -> bool {
+        self.peers[self.me()].is_off_stream
+    }
+
+    /// Call it every tick.
+    pub(super) fn review_stream(&mut self) {
+        if crate::old("stream") { return; }
+        let (now, me, is_near) = (self.now, self.me(), self.blocks_behind() <= NEAR_BLOCKS);
+        let (is_behind, was_off, stream) = (self.is_behind(), self.is_off_stream(), &mut self.stream);
+        stream.goal.take_if(|(height, _)| is_near || *height <= self.chain.tip.height);
+        let (_, since) = *stream.goal.get_or_insert((self.peers.network_height(), now));
+        let is_far = is_behind || now - since > PURSUIT_MAX;
+        let is_doubled = stream.is_doubled(now, is_near);
+        let is_off = match was_off {
+            false => (is_far || is_doubled) && self.leader != Some(me),
+            true if is_near => stream.rest.holds(now) && now - self.chain.last_commit < STALL,
+            true => stream.rest.holds(now) || now - stream.far < APPROACH_MAX,
+        };
+        if is_off && !was_off {
+            stream.rest.strike_up_to(now, REST_FIRST, REST_MAX);
+        } else if is_off && is_far && stream.rest.holds(now) {
+            stream.rest.sight(now, REST_FIRST, REST_MAX);
+        }
+        if is_off && (is_far || !was_off) {
+            (stream.far, stream.doubled_spans) = (now, 0);
+        }
+        if is_off != was_off {
+            tracing::info!(is_off, blocks_behind = self.blocks_behind(), "leaving or joining the live stream");
+            self.peers[me].is_off_stream = is_off;
+            self.peers.linked().iter().for_each(|peer| self.tell_of_stream(peer));
+        }
+    }
+
+    pub(super) fn tell_of_stream(&mut self, peer: ValidatorId) {
+        if self.peers[peer].wire >= Some(LAGGARDS_WIRE_MIN) {
+            self.outbox.send_to(peer, &Message::OffStream(self.is_off_stream()));
+        }
+    }
+}
