@@ -3,6 +3,7 @@
 mod abridging;
 mod bundle;
 mod check;
+pub(crate) mod covers;
 pub(crate) mod dialect;
 mod erasure;
 mod frames;
@@ -161,6 +162,8 @@ pub enum Message {
     Draining,
     /// Follows each heartbeat of an idle follower, which then needs fewer from other such followers. Since wire version 9.
     Resting,
+    /// Asks one who has sent a parcel's bare pieces for the covers that prove them. Since wire version 9.
+    AskCovers(Label),
     /// Answers [`Request::Bundle`]. Since wire version 9.
     Bundle(Bundle),
     /// Whether the sender is catching up, and wants no pieces meanwhile. A new link begins with no. Since wire version 9.
@@ -427,6 +430,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Vote { .. } | Self::Quorum { .. } | Self::Pong { .. } | Self::Resting => Lane::Signals,
+            Self::AskCovers(_) => Lane::Signals,
             Self::Heartbeat(heartbeat) if !heartbeat.has_reports() => Lane::Signals,
             // It follows the batches that it names, so nobody asks for one that is on its way.
             Self::Shown(_) => Lane::Batches,

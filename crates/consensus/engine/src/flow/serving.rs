@@ -28,9 +28,7 @@ impl Core {
         let may_be_in_pieces = self.router.awaits_pieces() && !is_behind && self.lag() < tuning::PIECES_FIRST;
         let patience = if may_be_in_pieces { tuning::PIECES_FIRST } else { ms(0) };
         let patience = patience.max(self.peers.line.delay());
-        let (is_off_stream, leader) = (self.is_off_stream(), self.epoch.last_proposer);
-        let leader = self.leader.filter(|_| !is_off_stream).or(leader).filter(|_| self.has_steady_leader());
-        self.peers.awaited_by_all = self.router.busy.iter().chain(leader).filter(|_| !crate::old("spare")).collect();
+        let (is_off_stream, busy) = (self.is_off_stream(), self.router.busy);
         let Self { now, chain, mempool: Mempool { pool, arrears, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
             now: *now,
@@ -43,6 +41,7 @@ impl Core {
             patience,
             has_just_started,
             is_off_stream,
+            busy,
             guides,
         });
         self.await_waypoints();
@@ -97,7 +96,7 @@ impl Core {
     /// How long an answer of so many `bytes` holds up the next, if so many `askers` share what the live traffic leaves.
     fn share_time(&self, bytes: usize, askers: usize) -> Duration {
         let (load, committee) = (&self.mempool.load, self.peers.committee());
-        let is_heavy = load.weight(self.now) > 1.0 && !crate::old("share");
+        let is_heavy = load.weight(self.now) > 1.0;
         let in_full = if is_heavy { ASKERS_SERVED_IN_FULL_UNDER_LOAD } else { ASKERS_SERVED_IN_FULL };
         let servers = committee.quorum(FaultModel::Byzantine).saturating_sub(1).max(1);
         let least_rate = (GAIN_MIN * load.bytes_per_second(self.now) / servers as f64).max(1.0);

@@ -15,7 +15,7 @@ use crate::peers::Peers;
 use crate::tuning::{FETCH_POLL, FETCH_REST_PER_BATCH, LARGE_BATCH_GRACE, REORDER_GRACE};
 use crate::voting::outbox::Outbox;
 use crate::wire::dialect::LAGGARDS_WIRE_MIN;
-use crate::wire::{FETCH_BYTES_MAX, Message, Offer, Position, Request};
+use crate::wire::{DEALT_BYTES_MIN, FETCH_BYTES_MAX, Message, Offer, Position, Request};
 
 const PROPOSALS_ASKED_MAX: usize = 8;
 /// A batch up to this size takes no time to speak of on the wires.
@@ -49,6 +49,8 @@ pub struct Fetching<'a> {
     pub has_just_started: bool,
     /// So is one that is sent no pieces.
     pub is_off_stream: bool,
+    /// The origins of a large part of what it has lately committed.
+    pub busy: ValidatorSet,
     /// The only peers whose certified chains it may take for its own, if not all will do.
     pub guides: Option<ValidatorSet>,
 }
@@ -77,7 +79,7 @@ impl Fetching<'_> {
     ) -> bool {
         let chosen = requester.ask(self.now, self.peers, items, sources);
         for &peer in &chosen {
-            let may_bundle = requester.has_backlog && self.peers[peer].wire >= Some(LAGGARDS_WIRE_MIN) && !crate::old("bundle");
+            let may_bundle = requester.has_backlog && self.peers[peer].wire >= Some(LAGGARDS_WIRE_MIN);
             let request = match request.clone() {
                 Request::Batches { epoch, sequence, batches } if may_bundle => {
                     Request::Bundle { epoch, sequence, batches }
@@ -224,8 +226,12 @@ fn sources_of_batches(context: &Fetching, node: &Node) -> Sources {
     let is_common = reached.len() > context.peers.committee().liars_max();
     let is_committed = node.is_final() || is_common;
     let holders = reached.iter().filter(|_| is_committed).chain(node.backers.iter()).collect();
+    // One that has only just started knows of no busy origin yet.
+    let large = node.proposal.batches.iter().filter(|batch| batch.id.bytes as usize >= DEALT_BYTES_MIN);
+    let senders = large.map(|batch| batch.source).chain([node.proposal.proposer]);
     Sources {
-        author: (!is_common || crate::old("spare")).then_some(node.proposal.proposer),
+        busiest: senders.chain(context.busy.iter()).collect(),
+        author: (!is_common).then_some(node.proposal.proposer),
         holders,
         scarce: !is_committed,
         urgent: context.is_urgent,

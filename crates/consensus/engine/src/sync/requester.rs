@@ -58,6 +58,8 @@ pub struct Sources {
     pub author: Option<ValidatorId>,
     /// Those that hold it unless they lie. Without any, every peer is a guess.
     pub holders: ValidatorSet,
+    /// Those for whose lines everybody waits. A backlog is fetched from others.
+    pub busiest: ValidatorSet,
     /// As few as one of the holders may be honest, so ever more are asked at once.
     pub scarce: bool,
     /// The backstop's wait allows for one attempt, so a scarce item is asked of as many as can be afforded from the first.
@@ -181,7 +183,7 @@ impl Requester {
         let is_live = |&holder: &ValidatorId| peers.is_peer(holder) && peers.is_live(now, holder);
         let mut sources = Sources { holders: sources.holders.iter().filter(is_live).collect(), ..sources };
         if self.has_backlog && asked.attempts < SPARING_ATTEMPTS {
-            sources.holders = peers.spare(sources.holders);
+            sources.holders = peers.spare(sources.holders, sources.busiest);
         }
         let bytes: usize = items.iter().map(|item| item.bytes()).sum();
         let is_scarce = sources.scarce && !sources.holders.is_empty();

@@ -15,7 +15,7 @@ use crate::peers::Peers;
 use crate::{Output, Route};
 
 const HEARTBEAT: &[u8] = &[3];
-pub(super) const BUNDLE: &[u8] = &[34];
+pub(super) const BUNDLE: &[u8] = &[35];
 const TRIAL_HEARTBEAT: &[u8] = b"\xf0trial";
 
 /// The first wire version whose parcels have tiers.
