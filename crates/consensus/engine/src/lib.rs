@@ -41,8 +41,3 @@ type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 const fn ms(milliseconds: u64) -> std::time::Duration {
     std::time::Duration::from_millis(milliseconds)
 }
-
-pub fn old(what: &str) -> bool { // TEMP
-    static OLD: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("WAS").unwrap_or_default()); // TEMP
-    OLD.contains(what) // TEMP
-} // TEMP

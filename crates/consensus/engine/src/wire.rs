@@ -16,8 +16,8 @@ mod stencils;
 
 pub use abridging::{Abridger, ToldKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 pub use bundle::Bundle;
+use bytes::Bytes;
 pub use check::Unsound;
 pub use frames::{Frames, PieceFrame};
 pub use offer::{Offer, handoffs_in};

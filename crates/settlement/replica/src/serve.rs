@@ -44,8 +44,9 @@ impl Reader {
                 self.batches(Point { epoch, sequence }, batches).map(singly)
             }
             Request::Bundle { epoch, sequence, ref batches } => {
-                let bundled =
-                    |all: Vec<_>| Bundle::of(&all).map_or_else(|| singly(all), |its| vec![Message::Bundle(its)]);
+                let bundled = |all: Vec<_>| {
+                    Bundle::of(&all).map_or_else(|| singly(all), |its| vec![Message::Bundle(its)])
+                };
                 self.batches(Point { epoch, sequence }, batches).map(bundled)
             }
             Request::Waypoints { epoch, after, before } => {

@@ -131,7 +131,9 @@ impl Core {
             Message::Entrusted(batch, number) => self.on_entrusted(from, batch, number),
             Message::Fetched(batch, number) => self.on_fetched(from, batch, number),
             Message::Bundle(bundle) => match bundle.batches() {
-                Some(all) => all.into_iter().for_each(|batch| self.on_fetched(from, batch, Default::default())),
+                Some(all) => {
+                    all.into_iter().for_each(|batch| self.on_fetched(from, batch, Default::default()))
+                }
                 None => self.peers.convict(self.now, from, &"its bundle holds no batches"),
             },
             Message::OffStream(is_off) => self.peers[from].is_off_stream = is_off,

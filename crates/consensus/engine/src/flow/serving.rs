@@ -100,7 +100,8 @@ impl Core {
         let in_full = if is_heavy { ASKERS_SERVED_IN_FULL_UNDER_LOAD } else { ASKERS_SERVED_IN_FULL };
         let servers = committee.quorum(FaultModel::Byzantine).saturating_sub(1).max(1);
         let least_rate = (GAIN_MIN * load.bytes_per_second(self.now) / servers as f64).max(1.0);
-        serving_time(committee, bytes * askers / in_full).min(Duration::from_secs_f64(bytes as f64 / least_rate))
+        serving_time(committee, bytes * askers / in_full)
+            .min(Duration::from_secs_f64(bytes as f64 / least_rate))
     }
 
     pub fn on_served(&mut self, peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize) {

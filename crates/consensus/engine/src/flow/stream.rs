@@ -15,12 +15,14 @@ use crate::wire::dialect::LAGGARDS_WIRE_MIN;
 pub(super) const NEAR_BLOCKS: u64 = 8;
 /// One that takes longer to get where the others are leaves. They would drop it after a second anyway.
 const PURSUIT_MAX: Duration = ms(600);
+/// It has half as long for this time after a rest, since its line or its processor is probably still too slow.
+const TRIAL: Duration = ms(8000);
 /// One that is far from all its peers gets no nearer by fetching, and joins after so long.
 const APPROACH_MAX: Duration = ms(2000);
 /// If nothing commits for so long, the network is idle, or waits for this validator's vote.
 const STALL: Duration = ms(150);
-/// How long it stays out at least. Each relapse lengthens that.
-const REST_FIRST: Duration = ms(250);
+/// How long it stays out if it had kept up before. Each relapse lengthens that.
+const REST_FIRST: Duration = ms(1000);
 const REST_MAX: Duration = ms(16_000);
 /// It leaves after so many spans in a row with both kinds of traffic. That outlasts the overlap as it joins.
 const SPAN: Duration = ms(500);
@@ -31,6 +33,8 @@ const DOUBLED_BYTES_MIN: usize = 256 << 10;
 #[derive(Default)]
 pub struct Stream {
     rest: Probation,
+    /// A start is no relapse.
+    has_kept_up: bool,
     /// A height that it has yet to reach, and when it heard that the others were there.
     goal: Option<(Height, Time)>,
     /// When it was last too far behind to have any use for pieces.
@@ -47,7 +51,8 @@ impl Stream {
             let bytes = [&mut self.piece_bytes, &mut self.fetched_bytes].map(std::mem::take);
             let (less, more) = (bytes[0].min(bytes[1]), bytes[0].max(bytes[1]));
             let is_doubled = !is_near && less >= DOUBLED_BYTES_MIN && 3 * less >= more;
-            (self.span_began, self.doubled_spans) = (now, if is_doubled { self.doubled_spans + 1 } else { 0 });
+            (self.span_began, self.doubled_spans) =
+                (now, if is_doubled { self.doubled_spans + 1 } else { 0 });
         }
         self.doubled_spans >= DOUBLED_SPANS_MAX
     }
@@ -60,19 +65,21 @@ impl Core {
 
     /// Call it every tick.
     pub(super) fn review_stream(&mut self) {
-        if crate::old("stream") { return; }
         let (now, me, is_near) = (self.now, self.me(), self.blocks_behind() <= NEAR_BLOCKS);
-        let (is_behind, was_off, stream) = (self.is_behind(), self.is_off_stream(), &mut self.stream);
+        let (is_behind, was_off, may_sign) = (self.is_behind(), self.is_off_stream(), self.may_sign());
+        let stream = &mut self.stream;
         stream.goal.take_if(|(height, _)| is_near || *height <= self.chain.tip.height);
         let (_, since) = *stream.goal.get_or_insert((self.peers.network_height(), now));
-        let is_far = is_behind || now - since > PURSUIT_MAX;
+        let is_on_trial = !was_off && stream.rest.held_within(now, TRIAL);
+        let is_far = is_behind || now - since > PURSUIT_MAX / (1 + u32::from(is_on_trial));
+        stream.has_kept_up |= is_near && may_sign;
         let is_doubled = stream.is_doubled(now, is_near);
         let is_off = match was_off {
             false => (is_far || is_doubled) && self.leader != Some(me),
             true if is_near => stream.rest.holds(now) && now - self.chain.last_commit < STALL,
             true => stream.rest.holds(now) || now - stream.far < APPROACH_MAX,
         };
-        if is_off && !was_off {
+        if is_off && !was_off && stream.has_kept_up {
             stream.rest.strike_up_to(now, REST_FIRST, REST_MAX);
         } else if is_off && is_far && stream.rest.holds(now) {
             stream.rest.sight(now, REST_FIRST, REST_MAX);
@@ -81,7 +88,11 @@ impl Core {
             (stream.far, stream.doubled_spans) = (now, 0);
         }
         if is_off != was_off {
-            tracing::info!(is_off, blocks_behind = self.blocks_behind(), "leaving or joining the live stream");
+            tracing::info!(
+                is_off,
+                blocks_behind = self.blocks_behind(),
+                "leaving or joining the live stream"
+            );
             self.peers[me].is_off_stream = is_off;
             self.peers.linked().iter().for_each(|peer| self.tell_of_stream(peer));
         }

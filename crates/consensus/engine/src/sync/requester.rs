@@ -129,9 +129,11 @@ impl Requester {
         if arrived_bytes > 0 {
             self.line.record(now, arrived_bytes);
         }
-        let is_late = |(item, asked): &(&Item, &Asked)| item.batch_bytes() > 0 && !asked.is_awaited(now, &self.line);
+        let is_late =
+            |(item, asked): &(&Item, &Asked)| item.batch_bytes() > 0 && !asked.is_awaited(now, &self.line);
         let late: ValidatorSet = self.asked.iter().filter(is_late).map(|(_, asked)| asked.peer).collect();
-        let sending = late.iter().filter(|peer| self.windows.get(peer).is_some_and(|its| its.is_sending(now)));
+        let sending =
+            late.iter().filter(|peer| self.windows.get(peer).is_some_and(|its| its.is_sending(now)));
         self.is_crawling = self.has_backlog && sending.count() > liars_max;
         if self.is_crawling {
             self.line.note_overdue();

@@ -18,7 +18,9 @@ const ANSWER_BYTES_MIN: usize = 8 << 10;
 
 fn bytes_of(request: &Request) -> usize {
     let listed = match request {
-        Request::Batches { batches, .. } | Request::Bundle { batches, .. } | Request::Shown { batches } => size_of_val(&batches[..]),
+        Request::Batches { batches, .. } | Request::Bundle { batches, .. } | Request::Shown { batches } => {
+            size_of_val(&batches[..])
+        }
         _ => 0,
     };
     size_of::<Request>() + listed
@@ -41,7 +43,10 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
             let message = |proposals| Message::Proposals { epoch: own_epoch, proposals, certificate: None };
             Some(proposals.map(message).into_iter().collect())
         }
-        Request::Batches { epoch, sequence, ref batches } | Request::Bundle { epoch, sequence, ref batches } if (epoch, sequence) > (own_epoch, certified) => {
+        Request::Batches { epoch, sequence, ref batches }
+        | Request::Bundle { epoch, sequence, ref batches }
+            if (epoch, sequence) > (own_epoch, certified) =>
+        {
             Some(
                 batches
                     .iter()

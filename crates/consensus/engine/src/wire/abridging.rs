@@ -50,7 +50,8 @@ struct Tenancy {
 impl Tenancy {
     /// A new key's first parcels may be overtaken, or wait to be mended, so it is told with each.
     fn tells(&mut self, now: Time, joined: Time) -> bool {
-        let is_due = self.told < joined || now - self.since < PIECE_LIFETIME / 2 || now - self.told > PIECE_LIFETIME;
+        let is_due =
+            self.told < joined || now - self.since < PIECE_LIFETIME / 2 || now - self.told > PIECE_LIFETIME;
         if is_due {
             self.told = now;
         }

@@ -31,7 +31,8 @@ impl Bundle {
 
     /// None only if the sender lies.
     pub fn batches(&self) -> Option<Vec<Batch>> {
-        let abridged: Abridged = borsh::from_slice(&unpack(&mut &self.0[..], 2 * FETCH_BYTES_MAX).ok()?).ok()?;
+        let abridged: Abridged =
+            borsh::from_slice(&unpack(&mut &self.0[..], 2 * FETCH_BYTES_MAX).ok()?).ok()?;
         let bytes_max = FETCH_BYTES_MAX.min(self.0.len() * EXPANSION_MAX);
         let is_paid_for = weight(abridged.batch_lengths.iter().copied()) <= bytes_max;
         is_paid_for.then(|| ToldKeys::default().restore(&abridged))?
@@ -52,8 +53,10 @@ mod tests {
             let transfer =
                 Transfer { from: AccountId(1), to: AccountId(2), amount: number, reference: String::new() };
             let signature = [noise(2 * number), noise(2 * number + 1)].concat();
-            let (id, action) =
-                (SubmissionId::new(Timestamp(number), &Default::default()), Action::Transfers(vec![transfer]));
+            let (id, action) = (
+                SubmissionId::new(Timestamp(number), &Default::default()),
+                Action::Transfers(vec![transfer]),
+            );
             Submission {
                 key: PublicKey(noise(u64::MAX - number % 20)),
                 signature: Signature(signature.try_into().unwrap()),

@@ -68,7 +68,11 @@ impl Message {
                 plan.is_sound().then_some(()).ok_or(Unsound::Plan)
             }
             Self::Request(Request::Manifest { origin, .. }) => members(committee, [*origin]),
-            Self::Request(Request::Batches { batches, .. } | Request::Bundle { batches, .. } | Request::Shown { batches }) => {
+            Self::Request(
+                Request::Batches { batches, .. }
+                | Request::Bundle { batches, .. }
+                | Request::Shown { batches },
+            ) => {
                 let asked_bytes: usize = batches.iter().map(|id| id.bytes as usize).sum();
                 (asked_bytes <= FETCH_BYTES_MAX).then_some(()).ok_or(Unsound::LongRequest)
             }

@@ -69,7 +69,9 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
         ) => {
             nudge(pen.dice, &mut after.0);
         }
-        Message::Request(Request::Batches { sequence, .. } | Request::Bundle { sequence, .. }) => nudge(pen.dice, &mut sequence.0),
+        Message::Request(Request::Batches { sequence, .. } | Request::Bundle { sequence, .. }) => {
+            nudge(pen.dice, &mut sequence.0)
+        }
         Message::Proposals { certificate: Some(quorum), .. } if pen.dice.percent(50) => {
             mutate_quorum(pen, quorum)
         }

@@ -43,7 +43,9 @@ fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
                         )
                     }
                     Message::Sealed { height, .. } => *height = boast.height,
-                    Message::Proposals { .. } | Message::Fetched(..) | Message::Bundle(_) => message = liars::mutate(pen, message),
+                    Message::Proposals { .. } | Message::Fetched(..) | Message::Bundle(_) => {
+                        message = liars::mutate(pen, message)
+                    }
                     _ => return None,
                 }
                 Some(vec![message])

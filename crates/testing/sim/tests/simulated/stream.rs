@@ -12,57 +12,39 @@ fn fetched_bytes(cluster: &Cluster, machine: MachineId) -> u64 {
     cluster.status(machine).unwrap().counters.wasted_bytes.of("fetched")
 }
 
+fn is_off_stream(cluster: &Cluster, machine: MachineId) -> bool {
+    cluster.status(machine).unwrap().peers[machine].off_stream
+}
+
 fn blocks_behind(cluster: &Cluster, machine: MachineId) -> u64 {
     cluster.newest().height.0 - cluster.height(machine).unwrap().0
 }
 
-/// Gives a victim a line that is too narrow for the stream, and returns it with the hardware that it had.
-fn narrow(Night { cluster, victims, .. }: &mut Night) -> (MachineId, Hardware) {
+#[test]
+fn a_validator_whose_line_cannot_carry_the_stream_keeps_up_by_fetching_until_the_quorum_needs_it() {
+    let Night { mut cluster, victims, homes, .. } = night();
     let victim = *victims.iter().find(|&&victim| cluster.leader() != Some(victim)).unwrap();
     cluster.measure(seconds(1));
     let (roomy, calm_mbit) = (cluster.setup.hardware.unwrap(), cluster.received_bytes[&victim] as f64 * 8e-6);
     cluster.set_hardware(victim, Hardware { downlink_mbit: 0.9 * calm_mbit, ..roomy });
-    (victim, roomy)
-}
-
-#[test]
-fn a_validator_whose_line_cannot_carry_the_stream_keeps_up_by_fetching_and_returns_once_it_can() {
-    let mut night = night();
-    let ((victim, roomy), cluster) = (narrow(&mut night), &mut night.cluster);
-    cluster.run_for(seconds(8));
-    let near = (0..10).filter(|_| {
+    let mut near_seconds = 0;
+    let keeps_up = (0..30).any(|_| {
         cluster.run_for(seconds(1));
-        println!("it is {} blocks behind", blocks_behind(cluster, victim));
-        blocks_behind(cluster, victim) < 100
+        let (blocks, is_off) = (blocks_behind(&cluster, victim), is_off_stream(&cluster, victim));
+        println!("it is {blocks} blocks behind, and off the stream: {is_off}");
+        near_seconds = if is_off && blocks < 60 { near_seconds + 1 } else { 0 };
+        near_seconds == 3
     });
-    assert!(near.count() >= 6);
+    assert!(keeps_up);
     cluster.set_hardware(victim, roomy);
-    let is_served = (0..20).any(|_| {
-        let before = fetched_bytes(cluster, victim);
-        cluster.run_for(seconds(1));
-        fetched_bytes(cluster, victim) == before && blocks_behind(cluster, victim) < 20
-    });
-    assert!(is_served);
-}
-
-#[test]
-fn a_validator_that_has_left_the_stream_returns_at_once_when_the_quorum_needs_it() {
-    let mut night = night();
-    let ((victim, roomy), cluster) = (narrow(&mut night), &mut night.cluster);
-    let leavings = lie_with(cluster, victim, |_, message| {
-        matches!(message, Message::OffStream(true)).then(|| vec![message.clone()])
-    });
-    // It tells twelve peers each time, and stays out for 4 s after the third.
-    cluster.expect("it has left three times", seconds(30), |_| leavings.get() > 2 * 12);
-    cluster.set_hardware(victim, roomy);
-    cluster.run_for(seconds(1));
-    let spared = [&[victim, cluster.leader().unwrap()], &night.homes[..]].concat();
+    let spared = [&[victim, cluster.leader().unwrap()], &homes[..]].concat();
     cluster.others(&spared)[..4].iter().for_each(|&machine| cluster.kill(machine));
-    cluster.settle(night.homes[0], &spared, seconds(2));
+    cluster.expect("it returns", millis(800), |cluster| !is_off_stream(cluster, victim));
+    cluster.settle(homes[0], &spared, seconds(2));
 }
 
 #[test]
-fn a_restarted_validator_fetches_nothing_from_the_leader_or_a_busy_origin_and_little_but_its_gap() {
+fn a_restarted_validator_fetches_bundles_from_others_than_the_leader_and_the_busy_origins() {
     let Night { mut cluster, victims, homes, .. } = night();
     let victim = *victims.iter().find(|&&victim| cluster.leader() != Some(victim)).unwrap();
     cluster.kill(victim);
@@ -81,16 +63,4 @@ fn a_restarted_validator_fetches_nothing_from_the_leader_or_a_busy_origin_and_li
     let [spared, others] = [spared, others].map(|counts| counts.iter().map(|its| its.get()).sum::<usize>());
     println!("{spared} and {others} bundles, with {} bytes", fetched_bytes(&cluster, victim));
     assert!(others > 100 && spared * 10 < others);
-}
-
-#[test]
-fn temp_trace() {
-    let mut night = night();
-    let ((victim, _), cluster) = (narrow(&mut night), &mut night.cluster);
-    for i in 0..70 {
-        let before = fetched_bytes(cluster, victim);
-        cluster.measure(millis(200));
-        let status = cluster.status(victim).unwrap();
-        println!("{} behind {} sees {} off {} recv {} fetched {} height {}", i * 200, blocks_behind(cluster, victim), status.network_height.0 as i64 - status.height.0 as i64, status.peers[victim].off_stream, cluster.received_bytes[&victim] / 200, (fetched_bytes(cluster, victim) - before) / 200, cluster.newest().height);
-    }
 }

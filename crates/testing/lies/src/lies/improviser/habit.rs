@@ -120,7 +120,9 @@ impl Subject {
             Message::Heartbeat(_) => Self::Heartbeat,
             Message::Pong { .. } => Self::Pong,
             Message::Request(_) | Message::Lacking { .. } => Self::Request,
-            Message::Fetched(..) | Message::Bundle(_) | Message::Proposals { .. } | Message::Stored(_) => Self::Answer,
+            Message::Fetched(..) | Message::Bundle(_) | Message::Proposals { .. } | Message::Stored(_) => {
+                Self::Answer
+            }
             Message::Piece(_) | Message::Quorum { .. } => Self::Relayed,
             _ => Self::Other,
         }
