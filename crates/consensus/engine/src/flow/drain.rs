@@ -1,7 +1,7 @@
 //! A planned stop. The validator tells its peers, and goes on with all its work until they have taken its duties over.
 
 use super::*;
-use crate::tuning::{DRAIN_GRACE, DRAIN_MAX};
+use crate::tuning::{DRAIN_GRACE, DRAIN_MAX, NEIGHBOUR_DISTANCE_MAX};
 
 /// The first wire version that has [`Message::Draining`].
 const WIRE_MIN: u16 = 9;
@@ -16,7 +16,7 @@ impl Core {
     pub fn on_drain(&mut self) {
         if self.drain.is_none() {
             self.drain = Some(Drain { began: self.now, needed: self.now });
-            self.on_draining(self.me());
+            self.review_drain();
             self.timers.heartbeat = self.now;
             self.peers.linked().iter().for_each(|peer| self.announce_drain_to(peer));
         }
@@ -54,7 +54,12 @@ impl Core {
     }
 
     pub(super) fn review_drain(&mut self) {
-        if self.drain.is_some() && self.duty().is_some() && self.has_successors() {
+        let Some(Drain { began, .. }) = self.drain else { return };
+        // Members often stop together. A leader first hears which of its neighbours do, or it could name one as its heir.
+        if self.leader != Some(self.me()) || self.now - began >= NEIGHBOUR_DISTANCE_MAX {
+            self.on_draining(self.me());
+        }
+        if self.duty().is_some() && self.has_successors() {
             self.drain.iter_mut().for_each(|drain| drain.needed = self.now);
         }
     }
