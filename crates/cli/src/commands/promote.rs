@@ -52,6 +52,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let observer = lock_observer(from)?;
     require_data(from, dir, client.network_id())?;
     let (member, _) = operator.current_operator(&client, None).await?;
+    // The client's folder may know nothing of a switch.
+    client.roster().await?;
     if client.epochs().current().model == FaultModel::Crash && !args.old_machine_is_off {
         let message = "under a crash-only protocol, the old validator must be off: make sure, and give --old-machine-is-off";
         return Err(Failure::input("usage", message));
