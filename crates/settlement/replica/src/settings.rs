@@ -59,17 +59,10 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// For tests of whole processes, in which a few payments are to lead to deltas, snapshots and pruning.
+    /// For tests of whole processes, in which a few payments are to lead to snapshots and to pruning.
     pub fn miniature() -> Self {
         let snapshot_period = Duration::from_millis(400);
-        let (snapshot_every_transfers, delta_every_transfers) = (1, 1);
-        Self {
-            segment_bytes: 16 << 10,
-            snapshot_period,
-            snapshot_every_transfers,
-            delta_every_transfers,
-            ..Self::default()
-        }
+        Self { segment_bytes: 16 << 10, snapshot_period, snapshot_every_transfers: 1, ..Self::default() }
     }
 
     /// Spaces the snapshots so that the log between two is about as large as one, and yet is quick to replay.
