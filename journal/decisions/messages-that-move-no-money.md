@@ -9,9 +9,9 @@ A bank could return a payment, but nobody could ask for that: a camt.056 was `ma
 | Who has sent it? | Verdict |
 |---|---|
 | A line on the chain with its digest | Every member would see each recall, and a frozen or suspended bank could send none. |
-| A signature by the account's key | The receiver must read the other bank's account for its key, which a member that sees only its own accounts could not. A stored message would also need a new signature after each new key. |
+| A signature by the account's key | Chosen in the end. We had feared that a stored message would need a new signature after each new key, but it is simply signed at each try. |
 | The payment's salt, which only the two adapters know | The payee does not keep it, and a payment in JSON has none. |
-| The receiver asks the sender's address whether it has sent this text | Chosen. It rests on the directory's certificates, as every delivery already does. |
+| The receiver asks the sender's address whether it has sent this text | Built first. It rests on the directory's certificates, as every delivery does, but leaves the receiver no proof for a dispute. |
 
 The sender stores a message only after it has checked that its caller has that bank's account. Both ends look the payment up in their own index, so a bank can store only 16 messages at another for each real payment between them.
 
@@ -19,5 +19,6 @@ They have a list of their own, since programs that read the inbox know a letter 
 
 ## What it costs
 
-A message is not signed, so the receiver cannot prove to a third party that it got one. A stranger can make an adapter ask its peer one question for each request.
+The receiver reads the sender's account for its key. An institution that may not do so asks the sender's adapter whether the key is its own, and then has only that one's word until somebody who sees the account checks it.
+A stranger's request costs a look in the index and the check of one signature.
 The chain shows nothing of these messages, so a receiver that loses its database cannot ask for them. A repeat is therefore always delivered again. A payment without a UETR cannot be recalled.

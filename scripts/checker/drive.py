@@ -43,6 +43,9 @@ async def drive(args: argparse.Namespace) -> None:
     cluster.start(*range(cluster.n))
     assert await cluster.ready(), "the network did not start"
     cluster.start("observer-0", "observer-1", "adapter-0", "adapter-1")
+    if args.standby:
+        cluster.start("adapter-2")
+        chores += map(asyncio.create_task, (cluster.balance(), cluster.keep_promoting()))
     for worker in workers:
         worker.start()
     while not (args.folder / "reached.json").exists() and workers[0].is_alive():

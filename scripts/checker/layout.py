@@ -6,6 +6,12 @@ BICS = "AAAADEFF", "BBBBFRPP"
 ROWS, KEY_ROWS = 32, 24  # Row 0 has the issuers. Rows 24 apart share their keys.
 COMMON, FENCED, FICKLE, BANK = [*range(1, 7), *range(25, 31)], range(12, 15), range(15, 17), range(17, 23)
 POOR = range(7, 8)  # These often have all their money held.
+BALANCER_PORT = 8083
+
+
+def adapter_group(k: int) -> int:
+    """Each adapter runs in a group of its own, by which its packets can be dropped."""
+    return 20_000 + k
 
 
 def host(v: int) -> str:

@@ -25,6 +25,8 @@ pub struct Config {
     folder: PathBuf,
     keep_days: u32,
     instant_seconds: NonZeroU16,
+    /// Those seconds count from the `AccptncDtTm` of a pacs.008. It is off, since only some schemes give every message one.
+    pub instant_from_acceptance: bool,
     pub salt_file: Option<PathBuf>,
     pub keys: Vec<KeyEntry>,
     pub tls: Option<TlsEntry>,
@@ -89,6 +91,7 @@ impl Default for Config {
             // That outlasts the longest hold.
             keep_days: 35,
             instant_seconds: NonZeroU16::new(10).expect("it is not zero"),
+            instant_from_acceptance: false,
             salt_file: None,
             keys: Vec::new(),
             tls: None,

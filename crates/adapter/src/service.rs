@@ -177,9 +177,6 @@ impl Service {
         if let Some(certificate) = adapter.certificate.clone() {
             tokio::spawn(async move { certificate.keep_current().await });
         }
-        if let Err(problem) = adapter.resume_notices() {
-            tracing::error!("cannot go on with undelivered messages: {problem}");
-        }
         let run_out = async {
             stop.await;
             tracing::info!("stopping once the open requests have their answers");
@@ -191,6 +188,7 @@ impl Service {
             never = adapter.keep_tenure() => match never {},
             never = adapter.keep_following_records() => match never {},
             never = adapter.clone().keep_inbox_whole() => match never {},
+            ended = tokio::spawn(adapter.clone().keep_mirroring()) => match ended.expect("a task has panicked") {},
             never = adapter.clone().take_commands() => match never {},
             never = adapter.keep_watching_floors() => match never {},
             never = adapter.monitor.keep_reporting() => match never {},

@@ -91,10 +91,10 @@ class Probes(Operators):
                     "operations/observers", code != 200, f"observer {k} is ready without a quorum", SLOW
                 )
 
-    async def pays_nothing(self, member: int, word: str) -> None:
+    async def pays_nothing(self, adapter: int, word: str, *other_words: str) -> None:
         ref = f"h-{self.file().name}"
         body = {
-            "from": bank_accounts(self.n, member, 0)[0],
+            "from": bank_accounts(self.n, adapter % 2, 0)[0],
             "to": 1,
             "amount": "0.01",
             "currency": "EUR",
@@ -103,14 +103,14 @@ class Probes(Operators):
         with self.log.call("http", ref) as call:
             for _ in range(6):  # An adapter that is still catching up asks for the same request again.
                 call.reply = await visit(
-                    f"http://127.0.0.1:808{member}/v1/payments/{ref}",
+                    f"http://127.0.0.1:808{adapter}/v1/payments/{ref}",
                     "PUT",
                     json=body,
                     headers={"authorization": f"Bearer {token(0)}"},
                 )
                 if call.reply[0] != 504 or word == "superseded":
                     break
-            is_unpaid = word in call.reply[1]
+            is_unpaid = any(its in call.reply[1] for its in (word, *other_words))
             if is_unpaid or word == "superseded":
                 call.claim("unsent", "guides/adapter", refs=[ref], ever=True)
             call.check("S11 guides/adapter", call.reply[0] != 200, "it pays")
@@ -121,7 +121,7 @@ class Probes(Operators):
         member, end = int(self.unattended[-1]), now() + 25
         while now() < end and "undone" not in (await visit(f"http://127.0.0.1:808{member}/v1/status"))[1]:
             await asyncio.sleep(0.3)
-        await self.pays_nothing(member, "history_missing")
+        await self.pays_nothing(member, "history_missing", *["standby", "superseded"] * self.args.standby)
         self.unattended = None
 
     async def takes_over(self) -> None:

@@ -6,6 +6,7 @@ import asyncio
 from functools import partial
 
 from cluster.rounds import Cluster
+from cluster.standby import HARMS
 from excuses import SLOW
 from record import now
 
@@ -56,8 +57,17 @@ class Tour(Cluster):
     async def loses(self) -> bool:
         return await self.disaster("lose_blocks") and await self.works()
 
+    async def fails_over(self, harm: str) -> bool:
+        mend = await self.fail_over(harm)
+        is_working = await self.works()
+        mend()
+        return is_working and await self.pays_alone()
+
     async def run(self) -> bool:
-        for stage in self.works, *(partial(self.visits, *stop) for stop in STOPS), self.restarts, self.loses:
+        stages = [*(partial(self.visits, *stop) for stop in STOPS), self.restarts]
+        if self.args.standby:
+            stages = [self.pays_alone, *(partial(self.fails_over, harm) for harm in HARMS)]
+        for stage in self.works, *stages, self.loses:
             if now() > self.began + SECONDS_MAX:
                 self.say("the machine is too slow for the remaining stages")
                 break

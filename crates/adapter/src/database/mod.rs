@@ -20,7 +20,7 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::types::Type;
-use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Statement, Transaction, TransactionBehavior};
 use switchyard_client::FileError;
 
 pub use self::ages::Ages;
@@ -169,13 +169,42 @@ impl Readers {
         values: impl rusqlite::Params,
         read: impl FnMut(&Row) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<Vec<T>> {
+        self.with_statement(sql, |query| query.query_map(values, read)?.collect())
+    }
+
+    /// As [`Self::query`], but it ends with the row whose texts and blobs take it past `ample` bytes.
+    pub fn query_up_to<T>(
+        &self,
+        ample: usize,
+        sql: &str,
+        values: impl rusqlite::Params,
+        mut read: impl FnMut(&Row) -> rusqlite::Result<T>,
+    ) -> rusqlite::Result<Vec<T>> {
+        self.with_statement(sql, |query| {
+            let (columns, mut all, mut bytes) = (query.column_count(), Vec::new(), 0);
+            let mut rows = query.query(values)?;
+            while bytes < ample
+                && let Some(row) = rows.next()?
+            {
+                let length = |column| row.get_ref_unwrap(column).as_bytes().map_or(0, <[u8]>::len);
+                bytes += (0..columns).map(length).sum::<usize>();
+                all.push(read(row)?);
+            }
+            Ok(all)
+        })
+    }
+
+    fn with_statement<T>(
+        &self,
+        sql: &str,
+        run: impl FnOnce(&mut Statement) -> rusqlite::Result<T>,
+    ) -> rusqlite::Result<T> {
         self.custody.check_briefly()?;
         let idle = self.idle.lock().pop();
         let connection = idle.map_or_else(|| self.connect(), Ok)?;
-        let rows: rusqlite::Result<_> =
-            connection.prepare_cached(sql).and_then(|mut query| query.query_map(values, read)?.collect());
+        let result = connection.prepare_cached(sql).and_then(|mut query| run(&mut query));
         self.idle.lock().push(connection);
-        rows.map_err(|error| self.custody.explain(error))
+        result.map_err(|error| self.custody.explain(error))
     }
 
     fn connect(&self) -> rusqlite::Result<Checked> {

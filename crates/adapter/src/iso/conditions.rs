@@ -1,14 +1,14 @@
 //! Holds a message's [`Terms`] against the clock, the directory and the books.
 
 use switchyard_client::now;
-use switchyard_types::AccountId;
+use switchyard_types::{AccountId, Timestamp};
 
-use super::message::Instruction;
+use super::message::{Form, Instruction};
 use super::terms::Terms;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::money::Unit;
-use crate::problem::{Result, require};
+use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
 
@@ -16,6 +16,18 @@ impl Adapter {
     pub(super) fn require_met<'a>(&self, terms: &'a Result<Terms>) -> Result<&'a Terms> {
         let terms = terms.as_ref().map_err(Clone::clone)?;
         terms.require_met(now(), self.client.network().genesis.test.is_some()).map(|()| terms)
+    }
+
+    /// No block that is dated later may pay it.
+    pub(super) fn deadline_of(&self, instruction: &Instruction) -> Result<Option<Timestamp>> {
+        let terms = self.require_met(&instruction.terms)?;
+        if instruction.form != Form::Instant || !self.config.instant_from_acceptance {
+            return Ok(terms.deadline());
+        }
+        let lack = || Kind::Incomplete.because("AccptncDtTm is missing, or is no time");
+        let end = terms.accepted.ok_or_else(lack)? + self.config.instant_life();
+        require!(now() <= end, TooLate, "the time that counts from AccptncDtTm has passed");
+        Ok(Some(terms.deadline().map_or(end, |deadline| deadline.min(end))))
     }
 
     /// Requires that the message asks for a payment now, and leaves no doubt between which banks.

@@ -35,7 +35,8 @@ pub const RECALL_PATH: &str = "/v1/peer/recalls";
 pub const RECALLED_PATH: &str = "/v1/peer/recalled";
 pub const SUMMARY_PATH: &str = "/v1/peer/summaries";
 pub const NOTICE_PATH: &str = "/v1/peer/notices";
-pub const NOTICE_CHECK_PATH: &str = "/v1/peer/notice-checks";
+pub const KEY_CHECK_PATH: &str = "/v1/peer/key-checks";
+pub const MIRROR_PATH: &str = "/v1/peer/mirror";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
 const ANSWER_BYTES_MAX: usize = 16 << 10;
 const FAILURES_LOGGED_MAX: usize = 16;
@@ -181,6 +182,16 @@ impl Courier {
             self.hang_up(RETRY_PAUSE).await;
         }
         true
+    }
+
+    /// Tries once, and gives an answer of up to `bytes_max`.
+    pub async fn ask(&self, path: &str, body: Bytes, bytes_max: usize) -> Option<Bytes> {
+        let response = self.send(path, body).await.ok().filter(|its| its.status() == StatusCode::OK);
+        let Some(response) = response else {
+            self.hang_up(RETRY_PAUSE).await;
+            return None;
+        };
+        Some(Limited::new(response.into_body(), bytes_max).collect().await.ok()?.to_bytes())
     }
 
     /// A proxy may stand before the other adapter, and answer with any status. So it fails unless the answer has an adapter's form.

@@ -4,6 +4,7 @@
 //! number, unless it is a copy with the same earlier letters. So a cursor is good here exactly if its letter is here.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use switchyard_types::{AccountId, GenerationMark, GenerationPlace, Height, Line,
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use super::mirror::LIST_BYTES_AMPLE;
+use super::reminders::needs_letter;
 use super::search::CANDIDATES_MAX;
 use super::standing::Proved;
 use crate::books::booked::Booked;
@@ -40,6 +43,8 @@ const TABLES: &str = "
 const QUEUES_FORMAT: u8 = 2;
 const _: () = assert!(size_of::<GenerationMark>() == 8, "`by_booked` skips a line's generation");
 const LAST_NUMBER: &str = "SELECT coalesce(max(number), 0) FROM letters";
+const STORED: &str =
+    "SELECT number, line, message, header, transaction_id FROM letters LEFT JOIN details USING (number)";
 /// A page looks at so many of all callers' letters.
 const PAGE_LETTERS_MAX: usize = 500;
 /// Each commit drops up to this many old letters more than it adds.
@@ -49,11 +54,20 @@ const PRUNED_MISSING_MAX: u32 = 10_000;
 /// While the clock is behind the numbers, each run skips up to this many. Two copies of a database then share no new number.
 const NUMBERS_SKIPPED_MAX: i64 = 1 << 32;
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Letter {
     pub proved: Proved,
     pub message: String,
     /// The `AppHdr` of its envelope.
     pub header: Option<String>,
+}
+
+/// All that the inbox has of a letter.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Stored {
+    pub number: i64,
+    pub letter: Letter,
+    pub transaction_id: Option<String>,
 }
 
 /// Up to this block, each line that needs a letter has one or has been listed as missing.
@@ -80,6 +94,10 @@ impl Queue {
 pub enum Change {
     /// With the `TxId` of a hold that also has a UETR.
     Add(Box<Letter>, Option<String>),
+    /// Another inbox's letters after the one with this number. They are added only if that is still the last here.
+    Append(i64, Vec<Stored>),
+    /// Another inbox has taken these letters. They are dropped only if they are still the last here.
+    Drop(RangeInclusive<i64>),
     /// The comparison has come this far, and has found these further lines without letters.
     Compared(Compared, Vec<Proved>),
     NoLongerMissing(i64),
@@ -109,12 +127,9 @@ impl Inbox {
                 transaction.execute_batch("DELETE FROM compared; DELETE FROM compared_accounts")?;
                 transaction.execute("INSERT INTO compared_accounts VALUES (?)", [&accounts])?;
             }
-            transaction.query_row(LAST_NUMBER, [], |row| row.get(0))
+            last_number(transaction)
         };
-        let mut number: i64 = database.write(prepare).map_err(database::damaged(&path))?;
-        if number >= now().0 as i64 {
-            number += rand::random_range(0..NUMBERS_SKIPPED_MAX);
-        }
+        let number = apart_from(database.write(prepare).map_err(database::damaged(&path))?);
         let (readers, mut store) = (database.readers(), Store { number, keeping, ages: Ages::new(keeping) });
         let writer = Writer::start("inbox", database, move |transaction, all| store.apply(transaction, all));
         Ok(Self { readers, writer, listings: watch::Sender::default() })
@@ -177,6 +192,35 @@ impl Inbox {
         Ok(self.readers.query(sql, values, |row| decode(row, 0))?)
     }
 
+    pub fn commits(&self) -> watch::Receiver<()> {
+        self.writer.commits.clone()
+    }
+
+    /// Whether the letter with this number is that of the line.
+    pub fn has_as(&self, number: i64, booked: &Booked) -> Result<bool> {
+        let found = self
+            .readers
+            .query("SELECT line FROM letters WHERE number = ?", [number], |row| decode(row, 0))?;
+        Ok(found.iter().any(|its: &Proved| its.booked == *booked))
+    }
+
+    pub fn stored_after(&self, number: i64) -> Result<Vec<Stored>> {
+        self.stored(&format!("{STORED} WHERE number > ? ORDER BY number"), number)
+    }
+
+    /// Some of the last letters, from the newest back.
+    pub fn newest(&self) -> Result<Vec<Stored>> {
+        self.stored(&format!("{STORED} WHERE number > ? ORDER BY number DESC"), 0)
+    }
+
+    fn stored(&self, sql: &str, after: i64) -> Result<Vec<Stored>> {
+        Ok(self.readers.query_up_to(LIST_BYTES_AMPLE, sql, [after], |row| {
+            let letter = Letter { proved: decode(row, 1)?, message: row.get(2)?, header: row.get(3)? };
+            let id = row.get_ref(4)?.as_blob_or_null()?.map(|_| decode::<(AccountId, String)>(row, 4));
+            Ok(Stored { number: row.get(0)?, letter, transaction_id: id.transpose()?.map(|(_, id)| id) })
+        })?)
+    }
+
     /// The cursor after all letters.
     pub fn end(&self) -> Result<i64> {
         Ok(self.readers.query(LAST_NUMBER, [], |row| row.get(0))?.remove(0))
@@ -228,19 +272,40 @@ struct Store {
     ages: Ages,
 }
 
+/// The number to go on from, if another database may have the same letters up to the `last`.
+fn apart_from(last: i64) -> i64 {
+    last + if last >= now().0 as i64 { rand::random_range(0..NUMBERS_SKIPPED_MAX) } else { 0 }
+}
+
+fn last_number(transaction: &Transaction) -> rusqlite::Result<i64> {
+    transaction.prepare_cached(LAST_NUMBER)?.query_row([], |row| row.get(0))
+}
+
 fn run(transaction: &Transaction, sql: &str, values: &[&dyn ToSql]) -> rusqlite::Result<()> {
     transaction.prepare_cached(sql)?.execute(values).map(drop)
 }
 
 impl Store {
     fn apply(&mut self, transaction: &Transaction, changes: &[Change]) -> rusqlite::Result<()> {
-        let mut block_time = None;
+        let (mut block_time, mut added) = (None, 0);
         for change in changes {
             match change {
                 Change::Add(letter, transaction_id) => {
-                    self.add(transaction, letter, transaction_id.as_deref())?;
-                    block_time = Some(letter.proved.booked.time);
+                    self.number = (self.number + 1).max(now().0 as i64);
+                    add(transaction, self.number, letter, transaction_id.as_deref())?;
+                    (block_time, added) = (Some(letter.proved.booked.time), added + 1);
                 }
+                Change::Append(after, all) if last_number(transaction)? == *after => {
+                    for Stored { number, letter, transaction_id } in all {
+                        add(transaction, *number, letter, transaction_id.as_deref())?;
+                        (block_time, added) = (Some(letter.proved.booked.time), added + 1);
+                    }
+                    self.number = apart_from(last_number(transaction)?);
+                }
+                Change::Drop(numbers) if last_number(transaction)? == *numbers.end() => {
+                    drop_letters(transaction, *numbers.start())?
+                }
+                Change::Append(..) | Change::Drop(_) => {}
                 Change::Compared(compared, missing) => {
                     run(transaction, "DELETE FROM compared", &[])?;
                     run(transaction, "INSERT INTO compared VALUES (?)", params![encode(compared)])?;
@@ -253,33 +318,14 @@ impl Store {
             }
         }
         let Some(block_time) = block_time else { return Ok(()) };
-        self.prune(transaction, time::ago(self.keeping, block_time), changes.len() + PRUNING_LEAD_LETTERS)
+        self.prune(transaction, time::ago(self.keeping, block_time), added + PRUNING_LEAD_LETTERS)
     }
 
     /// Each new letter drops those that are `keep_days` older. A line that is listed already keeps its queue.
     fn list(&self, transaction: &Transaction, missing: &[Proved]) -> rusqlite::Result<()> {
-        let newest: i64 = transaction.prepare_cached(LAST_NUMBER)?.query_row([], |row| row.get(0))?;
+        let newest = last_number(transaction)?;
         let kept_from = time::ago(self.keeping, Timestamp(newest as u64));
         missing.iter().try_for_each(|proved| list(transaction, proved, proved.booked.time < kept_from))
-    }
-
-    fn add(
-        &mut self,
-        transaction: &Transaction,
-        letter: &Letter,
-        transaction_id: Option<&str>,
-    ) -> rusqlite::Result<()> {
-        self.number = (self.number + 1).max(now().0 as i64);
-        let (Letter { proved, message, header }, number) = (letter, self.number);
-        let Line { transfer, detail } = &proved.booked.line;
-        let insert = "INSERT INTO letters VALUES (?, ?, ?, ?, ?)";
-        run(transaction, insert, params![number, detail.tag, transfer.to.0, encode(proved), message])?;
-        match (header, transaction_id.map(|id| encode(&(transfer.from, id)))) {
-            (None, None) => Ok(()),
-            (header, id) => {
-                run(transaction, "INSERT INTO details VALUES (?, ?, ?)", params![number, header, id])
-            }
-        }
     }
 
     /// Drops some letters that have come before `keep_from`, if they are old by the adapter's running time too.
@@ -289,7 +335,7 @@ impl Store {
         keep_from: Timestamp,
         most: usize,
     ) -> rusqlite::Result<()> {
-        self.ages.note(transaction, self.number)?;
+        self.ages.note(transaction, last_number(transaction)?)?;
         let last = Ages::held_for(transaction, self.keeping)?.min(keep_from.0 as i64);
         ["letters", "details"].iter().try_for_each(|table| {
             let sql = format!(
@@ -298,6 +344,31 @@ impl Store {
             run(transaction, &sql, params![last, most as i64])
         })
     }
+}
+
+fn add(
+    transaction: &Transaction,
+    number: i64,
+    Letter { proved, message, header }: &Letter,
+    transaction_id: Option<&str>,
+) -> rusqlite::Result<()> {
+    let Line { transfer, detail } = &proved.booked.line;
+    let insert = "INSERT INTO letters VALUES (?, ?, ?, ?, ?)";
+    run(transaction, insert, params![number, detail.tag, transfer.to.0, encode(proved), message])?;
+    match (header, transaction_id.map(|id| encode(&(transfer.from, id)))) {
+        (None, None) => Ok(()),
+        (header, id) => run(transaction, "INSERT INTO details VALUES (?, ?, ?)", params![number, header, id]),
+    }
+}
+
+/// They count as missing, since the adapter may be promoted before it has them back.
+fn drop_letters(transaction: &Transaction, first: i64) -> rusqlite::Result<()> {
+    let dropped: Vec<Proved> = transaction
+        .prepare_cached("DELETE FROM letters WHERE number >= ? RETURNING line")?
+        .query_map([first], |row| decode(row, 0))?
+        .collect::<Result<_, _>>()?;
+    run(transaction, "DELETE FROM details WHERE number >= ?", &[&first])?;
+    dropped.iter().filter(|its| needs_letter(&its.booked)).try_for_each(|its| list(transaction, its, false))
 }
 
 fn list(transaction: &Transaction, proved: &Proved, is_uncertain: bool) -> rusqlite::Result<()> {

@@ -93,7 +93,16 @@ impl Group {
 }
 
 fn reason_in(parent: Element) -> Result<Option<String>> {
-    parent.all("StsRsnInf").next().map(|first| id(first, "Rsn/Cd")).transpose()
+    let read = |first: Element| match id(first, "Rsn/Cd")? {
+        // The chain has room for a proprietary code only if that has the form of ISO's.
+        code if code.is_empty() => Ok(id(first, "Rsn/Prtry").ok().filter(|its| is_code(its)).unwrap_or(code)),
+        code => Ok(code),
+    };
+    parent.all("StsRsnInf").next().map(read).transpose()
+}
+
+fn is_code(reason: &str) -> bool {
+    reason.len() == 4 && reason.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
 }
 
 pub fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>> {

@@ -21,6 +21,7 @@ mod keys;
 mod letters;
 mod mention;
 mod message;
+mod mirror;
 mod notices;
 mod old_peers;
 mod outbox;
@@ -65,6 +66,8 @@ pub struct Iso {
     inbox: inbox::Inbox,
     outbox: outbox::Outbox,
     notices: notices::Notices,
+    /// The adapter is a standby, and is copying each new message of the one that pays.
+    pub is_mirrored: tokio::sync::watch::Sender<bool>,
     for_callers: decoder::Decoder,
     /// Anybody may bring a delivery, so those have threads of their own.
     for_peers: decoder::Decoder,
@@ -94,6 +97,7 @@ impl Iso {
             outbox: outbox::Outbox::open(data, config.keeping())?,
             notices: notices::Notices::open(data, config.keeping())?,
             records: records::Records::new(directory, config.salt_file.is_some() || is_test_network),
+            is_mirrored: Default::default(),
             for_callers: Default::default(),
             for_peers: Default::default(),
             for_refused: decoder::Decoder::with_threads(1),

@@ -4,10 +4,13 @@
 use std::path::Path;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, params};
 use switchyard_client::FileError;
 use switchyard_types::{Digest, Timestamp, encode};
+use tokio::sync::watch;
 
+use super::mirror::LIST_BYTES_AMPLE;
 use super::summary::Summary;
 use crate::books::booked::Booked;
 use crate::config::{DAY, HISTORY_DAYS};
@@ -28,6 +31,7 @@ const EARLIER_KEEPING: Duration = DAY.saturating_mul(HISTORY_DAYS + 1);
 /// Each commit drops up to this many old messages more than it adds.
 const PRUNING_LEAD_MESSAGES: usize = 100;
 
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sent {
     /// That of the try by the network's clock, or that of the block once this very copy is known to have paid.
     pub time: Timestamp,
@@ -61,6 +65,41 @@ impl Outbox {
 
     pub async fn add(&self, sent: Sent) -> Result<()> {
         self.writer.write(sent).await
+    }
+
+    pub fn commits(&self) -> watch::Receiver<()> {
+        self.writer.commits.clone()
+    }
+
+    /// The next copies after the one with this `digest`, or else the oldest.
+    pub fn after(&self, digest: Digest) -> Result<Vec<Sent>> {
+        let rest = "sent.rowid > coalesce((SELECT rowid FROM sent WHERE digest = ?), 0) ORDER BY sent.rowid";
+        self.copies(rest, [digest.0])
+    }
+
+    /// Some of the last copies, from the newest back.
+    pub fn newest(&self) -> Result<Vec<Sent>> {
+        self.copies("TRUE ORDER BY sent.rowid DESC", [])
+    }
+
+    /// None of them replaces a copy that another outbox has.
+    fn copies(&self, rest: &str, values: impl rusqlite::Params) -> Result<Vec<Sent>> {
+        let sql = format!(
+            "SELECT time, sent.digest, salt, message, summary
+             FROM sent JOIN details ON number = sent.rowid AND details.digest = sent.digest WHERE {rest}"
+        );
+        Ok(self.readers.query_up_to(LIST_BYTES_AMPLE, &sql, values, |row| {
+            let (time, digest, salt, message): (i64, _, _, _) = row.try_into()?;
+            let summary = row.get_ref(4)?.as_blob_or_null()?.map(|_| decode(row, 4)).transpose()?;
+            Ok(Sent {
+                time: Timestamp(time as u64),
+                digest: Digest(digest),
+                salt,
+                message,
+                summary,
+                is_new: false,
+            })
+        })?)
     }
 
     /// Whether it has a copy that may be of another try than the one which the block of this `time` has paid.

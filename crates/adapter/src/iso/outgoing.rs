@@ -181,7 +181,7 @@ impl Adapter {
             }
             _ => (instruction.new_identity(directory, is_version_5)?, None),
         };
-        let not_after = self.require_met(&instruction.terms)?.deadline();
+        let not_after = self.deadline_of(instruction)?;
         let until = self.client.id_time() + self.config.instant_life();
         let until = not_after.map_or(until, |deadline| deadline.min(until));
         if let Some((tag, accounts)) = identity.original.zip(original) {

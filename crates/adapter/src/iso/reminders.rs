@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use switchyard_types::{Outcome, Timestamp};
+use switchyard_types::{Height, Outcome, Timestamp};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -47,7 +47,7 @@ impl Adapter {
         let comparer = self.clone();
         tasks.spawn(async move {
             loop {
-                comparer.compare_during_tenure().await.ok();
+                comparer.compare().await.ok();
                 sleep(PAUSE).await;
             }
         });
@@ -77,11 +77,18 @@ impl Adapter {
         }
     }
 
-    async fn compare_during_tenure(&self) -> Result<()> {
-        let tenure = self.tenure().await?;
-        let (generation, inbox) = (tenure.generation.mark(), &self.iso.inbox);
+    /// Goes on for one tenure, or while a standby has the letters of the adapter that pays. That one then has little left to
+    /// compare when it is promoted.
+    async fn compare(&self) -> Result<()> {
+        let tenure = if *self.iso.is_mirrored.borrow() { None } else { Some(self.tenure().await?) };
+        let whole = tenure.as_ref().map_or_else(|| self.client.generation(), |tenure| tenure.generation);
+        let goes_on = || match &tenure {
+            Some(tenure) => !tenure.has_ended(),
+            None => *self.iso.is_mirrored.borrow() && self.progress.borrow().has(whole, Height(0)),
+        };
+        let (generation, inbox) = (whole.mark(), &self.iso.inbox);
         let (mut height, mut noted) = (inbox.compared(&self.client)?, Instant::now());
-        while !tenure.has_ended() {
+        while goes_on() {
             let (base, tip) = self.index.span().map(|span| (span.base, span.tip.height))?;
             sleep(PAUSE).await;
             while height < tip {
@@ -97,7 +104,7 @@ impl Adapter {
                     }
                 }
                 // The index goes back only after the client has left the generation.
-                if self.client.generation() != tenure.generation {
+                if self.client.generation() != whole {
                     return Ok(());
                 }
                 if !missing.is_empty() || noted.elapsed() >= NOTE_INTERVAL {
@@ -196,6 +203,6 @@ impl Adapter {
 }
 
 /// A hold is left out, since its money goes back unless the payee has read its message and has accepted it.
-fn needs_letter(booked: &Booked) -> bool {
+pub(super) fn needs_letter(booked: &Booked) -> bool {
     booked.outcome == Outcome::Settled && booked.has_message()
 }

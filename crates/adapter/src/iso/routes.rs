@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 use super::acceptance::refuse_disputed;
 use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
 use super::courier::{
-    DELIVERY_PATH, DELIVERY_TYPE, NOTICE_CHECK_PATH, NOTICE_PATH, RECALL_PATH, RECALLED_PATH,
+    DELIVERY_PATH, DELIVERY_TYPE, KEY_CHECK_PATH, MIRROR_PATH, NOTICE_PATH, RECALL_PATH, RECALLED_PATH,
     REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
 };
 use super::frame::FRAME_BYTES_MAX;
@@ -29,7 +29,7 @@ use super::old_peers::{BICS_PATH, OWNERSHIP_PATH};
 use super::recall::Copy;
 use super::status::{self, Status, Transaction};
 use super::xml::Rules;
-use super::{camt, letters};
+use super::{camt, letters, mirror};
 use crate::caller::Caller;
 use crate::http::{BodyRule, Error, Farewell, Holder, Path, Query, Routes, Shared, Visit};
 use crate::json::{Following, Period};
@@ -56,7 +56,8 @@ pub fn routes() -> Routes {
         .route(DELIVERY_PATH, post(take_delivery))
         .route(REDELIVERY_PATH, post(take_redelivery))
         .route(NOTICE_PATH, post(notices::take_notice))
-        .route(NOTICE_CHECK_PATH, post(notices::check_notice))
+        .route(KEY_CHECK_PATH, post(notices::check_key))
+        .route(MIRROR_PATH, post(mirror::answer_standby))
         .route(REMINDER_PATH, post(take_reminder))
         .route(RECALL_PATH, post(take_recall))
         .route(RECALLED_PATH, post(take_recalled))
@@ -193,7 +194,7 @@ async fn follow_up(adapter: Arc<Adapter>, caller: Caller, mention: Mention, is_a
     }
 }
 
-async fn from_peer<T: BorshDeserialize>(rule: &'static BodyRule, request: Request) -> Result<T> {
+pub(super) async fn from_peer<T: BorshDeserialize>(rule: &'static BodyRule, request: Request) -> Result<T> {
     borsh::from_slice(&rule.read(request).await?).map_err(|error| Kind::Malformed.because(error))
 }
 

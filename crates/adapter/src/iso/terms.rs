@@ -23,6 +23,8 @@ pub struct Terms {
     not_before: Option<(Timestamp, &'static str)>,
     not_after: Option<(Timestamp, &'static str)>,
     is_test: bool,
+    /// Its `AccptncDtTm`, if that can be read.
+    pub accepted: Option<Timestamp>,
     /// All that the message calls its payer, and its payee.
     pub names: [Vec<String>; 2],
     /// What a return says that its original was for, and in which currency.
@@ -75,6 +77,10 @@ impl<'a> Heading<'a> {
         for path in ["XpryDtTm", "AddtlDtTm/XpryDtTm"] {
             terms.end_at("XpryDtTm", one.text(path)?, zone)?;
         }
+        let accepted =
+            ["AccptncDtTm", "AddtlDtTm/AccptncDtTm"].iter().find_map(|path| one.text(path).ok()?);
+        terms.accepted =
+            accepted.and_then(|text| moments("AccptncDtTm", &text, self.zone).ok()).map(|[first, _]| first);
         for (side, role) in ROLES.into_iter().enumerate() {
             let is_given = |parent: Element, name: &str| parent.all(name).next().is_some();
             if is_given(one, role) || is_given(self.header, role) {

@@ -51,10 +51,12 @@ async fn get_metrics(State(adapter): Shared) -> impl IntoResponse {
 
 fn fill(page: &mut Registry, adapter: &Adapter) {
     let member = || [("member", adapter.options.member.to_string().into())];
+    let is_mirrored = *adapter.iso.is_mirrored.borrow();
     for (name, help, holds) in [
         ("ready", "1 while it pays, by its last look at the network", adapter.seems_ready()),
         ("standby", "1 while it waits to be promoted", adapter.require_active().is_err()),
         ("warm", "1 while it waits to be promoted, and could take over at once", adapter.is_warm()),
+        ("mirrored", "1 while it copies the messages of the adapter that pays", is_mirrored),
     ] {
         page.register(name, help, gauges([(member(), u8::from(holds).into())]));
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use switchyard_client::{Error, Keys, Signer};
+use switchyard_client::{Error, Signer};
 use switchyard_types::*;
 
 use crate::config::Config;
@@ -14,7 +14,7 @@ pub type KeyNumber = u32;
 
 pub struct Key {
     pub public: PublicKey,
-    pub signer: Arc<dyn Keys>,
+    pub signer: Arc<Signer>,
     /// The ledger finds a fence by an account. This one had the key when it was last read.
     pub account: Mutex<AccountId>,
 }

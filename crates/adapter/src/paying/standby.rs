@@ -33,7 +33,7 @@ impl Phase {
         )
     }
 
-    fn awaits_promotion(&self) -> Option<&Problem> {
+    pub fn awaits_promotion(&self) -> Option<&Problem> {
         match self {
             Self::Refusing(problem) if problem.kind.is_passive() => Some(problem),
             _ => None,

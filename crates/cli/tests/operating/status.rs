@@ -23,6 +23,18 @@ fn a_stall_is_told_from_idleness_and_ends_when_a_validator_returns() {
     folder.run("transfer --from 0 --to 1 --amount 1").done();
 }
 
+/// Each look comes after a transfer has settled, so nothing is waiting.
+#[test]
+fn a_network_that_has_just_settled_a_transfer_shows_its_rate_and_is_not_idle() {
+    let Net { folder, .. } = &Net::start(10);
+    let status = folder.await_status(|status| {
+        let has_rate = status["transfers_per_second"].as_u64() > Some(0);
+        folder.run("transfer --from 0 --to 1 --amount 1").done();
+        has_rate
+    });
+    assert_eq!(status["state"], "settling");
+}
+
 #[test]
 fn validators_that_are_all_slow_to_reach_are_waited_for() {
     let Net { processes, folder } = &mut Net::of(1, 10);

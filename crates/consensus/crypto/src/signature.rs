@@ -35,6 +35,7 @@ pub enum Purpose {
     Membership = 12,
     Application = 13,
     Registry = 14,
+    Notice = 15,
     Witness = 32,
     Freshness = 33,
 }

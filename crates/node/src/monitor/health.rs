@@ -75,7 +75,10 @@ impl Monitor {
             warnings.push("its archive fails, so pruning waits: its log says why".into());
         }
         warnings.extend(surroundings.access_warnings.iter().cloned());
+        let transfers_per_second =
+            self.samples.lock().back().map_or(0, |its| its.transfers_per_s.ceil() as u32);
         Health {
+            transfers_per_second,
             hung: self.fault().is_some(),
             problems,
             warnings,

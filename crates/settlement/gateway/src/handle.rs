@@ -80,6 +80,7 @@ pub struct Health {
     pub datagram_bytes: Vec<(ValidatorId, usize)>,
     /// The peers that speak another wire version.
     pub other_wire_version: Vec<ValidatorId>,
+    pub transfers_per_second: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

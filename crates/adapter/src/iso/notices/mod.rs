@@ -1,10 +1,10 @@
 //! A *notice* is a message about a settled payment that moves no money, such as a request to cancel it.
 //!
-//! No line on the chain vouches for it. So the receiver asks the adapter that its directory gives for the sender whether that has
-//! sent this very text. That adapter has stored it only after it has checked that the caller acts for that bank.
+//! No line on the chain vouches for it, so the sender's adapter [signs](signing) it, once it has checked that its caller acts for that bank.
 
 mod message;
 pub(super) mod routes;
+mod signing;
 mod store;
 
 use std::path::Path;
@@ -14,13 +14,16 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_client::FileError;
-use switchyard_types::{AccountId, Digest};
+use switchyard_types::{AccountId, Digest, encode};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 pub use self::message::{Notice, Sort};
-use self::store::{Cursor, Kept, State, Store};
-use super::courier::{Courier, NOTICE_CHECK_PATH, NOTICE_PATH};
+use self::signing::Signing;
+use self::store::Store;
+pub use self::store::{Cursor, Row};
+use self::store::{Kept, State};
+use super::courier::{Courier, NOTICE_PATH};
 use super::directory::Bank;
 use super::message::Message;
 use super::outgoing::DELIVERY_WAIT;
@@ -41,7 +44,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 type Verdict = watch::Receiver<Option<bool>>;
 
 pub struct Notices {
-    store: Store,
+    pub(super) store: Store,
     under_way: Mutex<HashMap<Digest, Verdict>>,
 }
 
@@ -54,7 +57,7 @@ impl Notices {
 impl Notice {
     fn kept_for(&self, account: AccountId) -> Kept {
         let digest = Digest(blake3::derive_key("switchyard adapter 1 notice", self.text.as_bytes()));
-        Kept { digest, account, tag: self.uetr, message: self.text.clone() }
+        Kept { digest, account, tag: self.uetr, message: self.text.clone(), evidence: None }
     }
 }
 
@@ -64,6 +67,7 @@ impl Adapter {
         caller.require_payer()?;
         self.tenure().await?;
         let kept = notice.kept_for(self.party_to(caller, notice, &notice.sender).await?);
+        self.present_key(kept.account).await?;
         // A bank that cannot be reached now gets it later.
         self.courier_to(&notice.receiver).err().filter(|its| its.kind.is_refusal()).map_or(Ok(()), Err)?;
         self.keep_notice(notice.kept_for(kept.account), State::Unsent).await?;
@@ -78,14 +82,12 @@ impl Adapter {
         Ok(is_taken.is_some())
     }
 
-    async fn receive_notice(&self, text: Vec<u8>) -> Result<()> {
+    async fn receive_notice(&self, signing: Signing, text: String) -> Result<()> {
         self.require_active()?;
         let notice = self.read_notice(text).await?;
-        let kept =
+        let mut kept =
             notice.kept_for(self.party_to(&Caller::of_all_accounts(), &notice, &notice.receiver).await?);
-        let is_senders =
-            self.courier_to(&notice.sender)?.post(NOTICE_CHECK_PATH, kept.digest.0.to_vec().into()).await;
-        require!(is_senders, Forbidden, "the adapter of {} has not sent this message", notice.sender);
+        kept.evidence = Some(self.check_signing(signing, &notice.sender, kept.digest).await?);
         self.keep_notice(kept, State::Received).await
     }
 
@@ -181,14 +183,18 @@ impl Adapter {
     async fn deliver_notice(&self, kept: &Kept) -> Result<bool> {
         let notice = self.read_notice(kept.message.clone()).await?;
         let post = || async {
-            // The receiver's question comes to the adapter that pays.
             self.tenure().await?;
             self.await_records().await?;
-            Result::<_>::Ok(
-                self.courier_to(&notice.receiver)?.post(NOTICE_PATH, notice.text.clone().into()).await,
-            )
+            loop {
+                let (courier, signing) =
+                    (self.courier_to(&notice.receiver)?, self.sign_notice(kept.account, kept.digest).await?);
+                let is_taken = courier.post(NOTICE_PATH, encode(&(&signing, &notice.text)).into()).await;
+                if is_taken || self.present_key(kept.account).await?.public == signing.key {
+                    return Result::<_>::Ok(is_taken);
+                }
+            }
         };
-        // Each try takes the bank's address anew.
+        // Each try takes the bank's address and the account's key anew.
         loop {
             match self.in_time(post()).await {
                 Err(problem) if !problem.kind.is_refusal() => sleep(RETRY_PAUSE).await,
@@ -197,14 +203,14 @@ impl Adapter {
         }
     }
 
-    /// Goes on with the deliveries that an earlier run has not finished.
-    pub fn resume_notices(self: &Arc<Self>) -> Result<()> {
+    /// Goes on with the deliveries that an earlier run or another adapter has not finished.
+    pub(super) fn resume_notices(self: &Arc<Self>) -> Result<()> {
         let mut reached = Cursor::default();
         loop {
-            let page = self.iso.notices.store.page(State::Unsent, reached)?;
-            let Some((last, ..)) = page.last() else { return Ok(()) };
-            reached = *last;
-            page.into_iter().for_each(|(.., kept)| drop(self.carry(kept)));
+            let page = self.iso.notices.store.page(Some(State::Unsent), reached)?;
+            let Some(last) = page.last() else { return Ok(()) };
+            reached = last.place;
+            page.into_iter().for_each(|row| drop(self.carry(row.kept)));
         }
     }
 }

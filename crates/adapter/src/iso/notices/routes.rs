@@ -2,23 +2,25 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use serde::Serialize;
 use switchyard_client::now;
-use switchyard_types::Digest;
+use switchyard_types::{AccountId, PublicKey};
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use super::message::NOTICE_BYTES_MAX;
-use super::store::{self, Cursor, Kept};
+use super::signing::{Evidence, Signing};
+use super::store::{self, Cursor, Kept, Row};
 use crate::caller::Caller;
 use crate::http::{BodyRule, Error, Json, Query, Shared};
 use crate::iso::courier::DELIVERY_TYPE;
 use crate::iso::message::Origin;
+use crate::iso::routes::from_peer;
 use crate::iso::xml::Writer;
 use crate::json::Following;
 use crate::problem::{Kind, Result, require};
 use crate::time;
 
-static NOTICE: BodyRule = BodyRule::new(&[DELIVERY_TYPE], NOTICE_BYTES_MAX);
-static CHECK: BodyRule = BodyRule::new(&[DELIVERY_TYPE], size_of::<Digest>());
+static NOTICE: BodyRule = BodyRule::new(&[DELIVERY_TYPE], NOTICE_BYTES_MAX + (1 << 10));
+static CHECK: BodyRule = BodyRule::new(&[DELIVERY_TYPE], size_of::<(AccountId, PublicKey)>());
 
 /// A message from another bank about a settled payment between you.
 #[derive(Serialize, ToSchema)]
@@ -31,6 +33,27 @@ struct Notice {
     time: String,
     /// A camt.056 or a camt.029, as its sender has written it.
     message: String,
+    signed_by: SignedBy,
+}
+
+/// It shows anybody who has sent the message.
+#[derive(Serialize, ToSchema)]
+struct SignedBy {
+    /// The sending bank's.
+    account: u32,
+    key: String,
+    /// The account had the key at this block. It is left out if you may not read that account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    height: Option<u64>,
+    /// In Ed25519.
+    signature: String,
+}
+
+impl From<Evidence> for SignedBy {
+    fn from(Evidence { signing: Signing { account, key, signature }, height }: Evidence) -> Self {
+        let (height, signature) = (height.map(|height| height.0), hex::encode(signature.0));
+        Self { account: account.0, key: key.to_string(), height, signature }
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -62,18 +85,22 @@ pub async fn get_notices(
     let (mut commits, mut notices) = (store.writer.commits.clone(), Vec::new());
     while notices.is_empty() {
         commits.mark_unchanged();
-        let page = store.page(store::State::Received, cursor)?;
+        let page = store.page(Some(store::State::Received), cursor)?;
         if page.is_empty() {
             adapter.require_active()?;
             if timeout_at(deadline, commits.changed()).await.is_err() {
                 break;
             }
         }
-        for (place, time, Kept { digest, account, tag, message }) in page {
+        for Row { place, time, kept: Kept { digest, account, tag, message, evidence }, .. } in page {
             cursor = place;
-            let notice =
-                Notice { id: digest.to_string(), tag: tag.to_string(), time: time::show(time), message };
-            notices.extend(caller.lists(account).then_some(notice));
+            notices.extend(evidence.filter(|_| caller.lists(account)).map(|evidence| Notice {
+                id: digest.to_string(),
+                tag: tag.to_string(),
+                time: time::show(time),
+                message,
+                signed_by: evidence.into(),
+            }));
         }
         tokio::task::yield_now().await;
     }
@@ -81,23 +108,19 @@ pub async fn get_notices(
 }
 
 pub async fn take_notice(State(adapter): Shared, request: Request) -> Result<StatusCode> {
-    let text = NOTICE.read(request).await?;
+    let (signing, text) = borsh::from_slice(&NOTICE.read(request).await?)
+        .map_err(|_| Kind::Forbidden.because("the message is not signed"))?;
     // The task keeps its claim until the notice is stored, even if the sender hangs up.
-    let received = tokio::spawn(async move { adapter.in_time(adapter.receive_notice(text)).await });
+    let received = tokio::spawn(async move { adapter.in_time(adapter.receive_notice(signing, text)).await });
     received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
 }
 
-pub async fn check_notice(State(adapter): Shared, request: Request) -> Result<StatusCode> {
-    let digest = CHECK
-        .read(request)
-        .await?
-        .try_into()
-        .map_err(|_| Kind::Malformed.because("a digest has 32 bytes"))?;
-    let has_sent = adapter.iso.notices.store.has_sent(Digest(digest))?;
-    if !has_sent {
-        adapter.require_active()?;
-    }
-    require!(has_sent, NotFound, "the adapter has sent no such message");
+/// For a receiver that may not read the account.
+pub async fn check_key(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    let (account, key): (AccountId, PublicKey) = from_peer(&CHECK, request).await?;
+    let is_its = adapter.keys.find(&key).is_some()
+        && adapter.in_time(adapter.present_key(account)).await?.public == key;
+    require!(is_its, NotFound, "the account has another key");
     Ok(StatusCode::NO_CONTENT)
 }
 

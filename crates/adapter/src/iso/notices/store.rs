@@ -3,23 +3,27 @@
 use std::path::Path;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, params};
 use switchyard_client::{FileError, now};
-use switchyard_types::{AccountId, Digest, Timestamp};
+use switchyard_types::{AccountId, Digest, Timestamp, encode};
 
-use crate::database::{self, Ages, Readers, Writer};
+use super::signing::Evidence;
+use crate::database::{self, Ages, Readers, Writer, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
 use crate::time;
 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS notices (number INTEGER PRIMARY KEY, stamp INTEGER NOT NULL, time INTEGER NOT NULL,
-        state INTEGER NOT NULL, digest BLOB NOT NULL, account INTEGER NOT NULL, tag BLOB NOT NULL, message TEXT NOT NULL);
+        state INTEGER NOT NULL, digest BLOB NOT NULL, account INTEGER NOT NULL, tag BLOB NOT NULL, message TEXT NOT NULL,
+        evidence BLOB NOT NULL);
     CREATE INDEX IF NOT EXISTS by_digest ON notices (digest);
     CREATE INDEX IF NOT EXISTS by_tag ON notices (tag)";
 const PAGE_NOTICES_MAX: u32 = 50;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
 pub enum State {
     Received = 0,
     Unsent = 1,
@@ -27,16 +31,27 @@ pub enum State {
     Sent = 2,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Kept {
     pub digest: Digest,
     /// That of the member's bank which has sent or received it.
     pub account: AccountId,
     pub tag: Tag,
     pub message: String,
+    /// A received one has it.
+    pub evidence: Option<Evidence>,
 }
 
-/// A place among the received notices. A restored database gives its numbers out again, so each row has a random stamp too.
-#[derive(Clone, Copy, Default)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Row {
+    pub place: Cursor,
+    pub time: Timestamp,
+    pub state: State,
+    pub kept: Kept,
+}
+
+/// A place among the notices. A restored database gives its numbers out again, so each row has a random stamp too.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     pub number: i64,
     pub stamp: i64,
@@ -61,11 +76,6 @@ impl Store {
         Ok(Self { readers, writer })
     }
 
-    pub fn has_sent(&self, digest: Digest) -> Result<bool> {
-        let sql = "SELECT 1 FROM notices WHERE digest = ? AND state != ?";
-        Ok(!self.readers.query(sql, params![digest.0, State::Received as i64], |_| Ok(()))?.is_empty())
-    }
-
     /// How many of the account's notices with this tag are not the one with this `digest`.
     pub fn others(&self, Kept { digest, account, tag, .. }: &Kept, are_received: bool) -> Result<u32> {
         let sql =
@@ -74,35 +84,34 @@ impl Store {
         Ok(self.readers.query(sql, values, |row| row.get(0))?.remove(0))
     }
 
-    /// The next notices in this `state`, with their times. It begins again if it does not know the cursor.
-    pub fn page(&self, state: State, after: Cursor) -> Result<Vec<(Cursor, Timestamp, Kept)>> {
-        let sql = "SELECT number, stamp, time, digest, account, tag, message FROM notices WHERE state = ?
+    /// The next notices, in this `state` or in any. It begins again if it does not know the cursor.
+    pub fn page(&self, state: Option<State>, after: Cursor) -> Result<Vec<Row>> {
+        let sql = "SELECT number, stamp, time, state, digest, account, tag, message, evidence FROM notices
+            WHERE state = coalesce(?, state)
             AND number > coalesce((SELECT number FROM notices WHERE number = ? AND stamp = ?), 0) ORDER BY number LIMIT ?";
-        Ok(self.readers.query(
-            sql,
-            params![state as i64, after.number, after.stamp, PAGE_NOTICES_MAX],
-            |row| {
-                let (number, stamp, time, digest, account, tag, message): (_, _, i64, _, _, _, _) =
-                    row.try_into()?;
-                let kept =
-                    Kept { digest: Digest(digest), account: AccountId(account), tag: Tag(tag), message };
-                Ok((Cursor { number, stamp }, Timestamp(time as u64), kept))
-            },
-        )?)
+        let values = params![state.map(|state| state as i64), after.number, after.stamp, PAGE_NOTICES_MAX];
+        Ok(self.readers.query(sql, values, |row| {
+            let (number, stamp, time, state, digest, account, tag, message): (_, _, i64, u8, _, _, _, _) =
+                row.try_into()?;
+            let (digest, account, tag) = (Digest(digest), AccountId(account), Tag(tag));
+            Ok(Row {
+                place: Cursor { number, stamp },
+                time: Timestamp(time as u64),
+                state: [State::Received, State::Unsent, State::Sent][usize::from(state)],
+                kept: Kept { digest, account, tag, message, evidence: decode(row, 8)? },
+            })
+        })?)
     }
 }
 
-/// Two banks at one adapter have a notice twice, as sent and as received.
-fn put(
-    transaction: &Transaction,
-    Kept { digest, account, tag, message }: &Kept,
-    state: State,
-) -> rusqlite::Result<()> {
-    let update = "UPDATE notices SET state = ?1 WHERE digest = ?2 AND (state = ?3) = (?1 = ?3)";
-    if transaction.execute(update, params![state as i64, digest.0, State::Received as i64])? == 0 {
-        let stamp = (rand::random::<u64>() >> 1) as i64;
-        let values = params![stamp, now().0 as i64, state as i64, digest.0, account.0, tag.0, message];
-        transaction.execute("INSERT INTO notices VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", values)?;
-    }
-    Ok(())
+/// Two banks at one adapter have a notice twice, as sent and as received. A new state takes a new row, so that a standby hears of it.
+fn put(transaction: &Transaction, kept: &Kept, state: State) -> rusqlite::Result<()> {
+    let (Kept { digest, account, tag, message, evidence }, state) = (kept, state as i64);
+    let outdated = "DELETE FROM notices WHERE digest = ?1 AND state != ?2 AND ?3 NOT IN (state, ?2)";
+    transaction.execute(outdated, params![digest.0, state, State::Received as i64])?;
+    let insert = "INSERT INTO notices SELECT NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8
+        WHERE NOT EXISTS (SELECT * FROM notices WHERE digest = ?4 AND state = ?3)";
+    let stamp = (rand::random::<u64>() >> 1) as i64;
+    let values = params![stamp, now().0 as i64, state, digest.0, account.0, tag.0, message, encode(evidence)];
+    transaction.execute(insert, values).map(drop)
 }

@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 
+use serde_json::json;
 use switchyard_client::{certificate_fingerprint, check_address};
 use switchyard_node::ports::Host;
 use switchyard_types::*;
@@ -48,7 +49,26 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             Failure::input("bad_address", format!("clients cannot use {address}: {reason}"))
         })?;
     }
-    args.options.give(MemberOrder::PostContact(contact.into()), None).await
+    let withdrawn = withdrawn_by(&contact, &args.options).await?;
+    let report = args.options.give(MemberOrder::PostContact(contact.into()), None).await?;
+    if withdrawn.is_empty() || report.field("status") != Outcome::Settled.name() {
+        return Ok(report);
+    }
+    let lines = withdrawn.iter().map(|its| format!("withdrawn: the certificate with the fingerprint {its}"));
+    Ok(report.followed_by(Report::new(Vec::from_iter(lines).join("\n"), json!({ "withdrawn": withdrawn }))))
+}
+
+/// The member's posted certificates that the `new` lists leave out. Offline, nothing shows those.
+async fn withdrawn_by(new: &Contact, options: &OrderOptions) -> Result<Vec<Digest>, Failure> {
+    if options.is_offline() || new.api_certificates.is_none() && new.client_certificates.is_none() {
+        return Ok(Vec::new());
+    }
+    let (client, member, _) = options.connect().await?;
+    let old = client.roster().await?.contacts.get(&member).cloned().unwrap_or_default();
+    let lists =
+        [(old.api_certificates, &new.api_certificates), (old.client_certificates, &new.client_certificates)];
+    let replaced = lists.into_iter().filter_map(|(old, new)| old.zip(new.as_ref()));
+    Ok(replaced.flat_map(|(old, new)| old.into_iter().filter(|its| !new.contains(its))).collect())
 }
 
 pub fn contact_at(host: &Host) -> Contact {

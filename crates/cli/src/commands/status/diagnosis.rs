@@ -12,6 +12,8 @@ const STALL_MIN: Duration = Duration::from_secs(3);
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 /// More than the blocks in flight at any load.
 const LAG_BLOCKS_MIN: u64 = 500;
+const IDLE: &str = "a quorum is up, and no transfer is waiting";
+const SETTLING: &str = "transfers are being ordered and certified";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -67,6 +69,16 @@ impl Diagnosis {
         let may_fail = view.voters.saturating_sub(switch_quorum.unwrap_or(view.quorum));
         Self { state, explanation, missing, may_fail, switch_quorum }
     }
+
+    /// Under a light load, nothing is waiting at most moments.
+    pub fn at_rate(self, transfers_per_second: u32) -> Self {
+        match self.state == State::Idle && transfers_per_second > 0 {
+            true => {
+                Self { state: State::Settling, explanation: self.explanation.replace(IDLE, SETTLING), ..self }
+            }
+            false => self,
+        }
+    }
 }
 
 fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (State, String) {
@@ -100,8 +112,8 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
             State::Stalled,
             format!("nothing has been certified for {waited:.1?}: {}", cause_of_stall(committee, view)),
         ),
-        _ if waited.is_zero() => (State::Idle, "a quorum is up, and no transfer is waiting".into()),
-        _ => (State::Settling, "transfers are being ordered and certified".into()),
+        _ if waited.is_zero() => (State::Idle, IDLE.into()),
+        _ => (State::Settling, SETTLING.into()),
     }
 }
 

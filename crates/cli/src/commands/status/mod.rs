@@ -47,6 +47,8 @@ struct Status {
     height: Height,
     network_height: Height,
     oldest_height: u64,
+    /// In the viewer's last second.
+    transfers_per_second: u32,
     epoch: EpochNumber,
     protocol: String,
     model: FaultModel,
@@ -255,7 +257,8 @@ impl Status {
             name: genesis.name.clone(),
             test_network: genesis.test.is_some(),
             validators: committee.validators().map(row).collect(),
-            diagnosis: Diagnosis::of(validator, committee, &engine, node.hung),
+            diagnosis: Diagnosis::of(validator, committee, &engine, node.hung)
+                .at_rate(node.transfers_per_second),
             warnings: warnings(answers.values().flatten()),
             validator,
             version: node.version,
@@ -263,6 +266,7 @@ impl Status {
             height: engine.height,
             network_height: engine.network_height,
             oldest_height: node.oldest_height,
+            transfers_per_second: node.transfers_per_second,
             epoch: engine.epoch,
             protocol: engine.protocol,
             model: engine.model,

@@ -31,6 +31,7 @@ pub fn render(status: &Status) -> String {
         format!("network   {name} ({network:?}), as validator {validator} sees it"),
         format!("state     {state}: {}", diagnosis.explanation),
         format!("height    {height}, in epoch {epoch}"),
+        format!("rate      {} transfers a second", status.transfers_per_second),
         format!("protocol  {protocol} ({model}), round {round}, leader {leader}"),
         format!(
             "quorum    {voters} of {size} vote and it takes {quorum}{for_switch}; {may_fail} more may fail"

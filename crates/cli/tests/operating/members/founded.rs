@@ -133,7 +133,11 @@ fn move_and_replace(Net { processes, folder }: &mut Net) {
     // Nobody knows its address yet, so it has found the mover and the newcomer by itself.
     eventually(|| run(folder, 2, "status --validator 2").json["voters"] == 4);
     let certificates = "--api-certificates HOME/api.pem --client-certificates HOME/client/client.pem";
-    run(folder, 2, &format!("member post --address {address} {certificates} --key dead/operator.key")).done();
+    let posted =
+        run(folder, 2, &format!("member post --address {address} {certificates} --key dead/operator.key"))
+            .done();
+    let old = switchyard_client::certificate_fingerprint(&folder.path("dead/client/client.pem")).unwrap();
+    assert!(posted["withdrawn"].as_array().unwrap().contains(&old.to_string().into()), "{posted}");
     await_voters(folder, 3, &[0, 1, 2, 3]);
     eventually(|| {
         folder.run("status --net dead/client --timeout 2").json["message"]

@@ -1,6 +1,8 @@
 //! Requests to cancel a payment, and their answers.
 
 use serde_json::Value;
+use switchyard_crypto::{Context, Purpose};
+use switchyard_types::{AccountId, TestKey, encode};
 
 use super::iso_banks::{A, B, Banks, C};
 use super::messages::{SETTLED, expect, message, send};
@@ -89,4 +91,34 @@ fn a_recall_outlasts_both_adapters_and_its_repeat_mends_a_lost_database() {
     let b = banks.start(&net.folder, 1, "new");
     expect(&send(&a, &recall), DELIVERED);
     assert_eq!(read(&b, &mut cursor), [recall]);
+}
+
+#[test]
+fn a_recall_bears_the_signature_of_its_senders_account_and_needs_that_of_its_present_key() {
+    let (net, banks) = (start_net(), Banks::new());
+    let ([a, b], recall) = (pay(&net, &banks), sample("056"));
+    let genesis = switchyard_client::Network::load(&net.folder.path("")).unwrap().genesis;
+    let key = |account| genesis.test.unwrap().key(TestKey::Account(AccountId(account)));
+    let context = Context::new(Purpose::Notice, &genesis.id());
+    let signed = |account: u32, text: &str| {
+        encode(&(account, blake3::derive_key("switchyard adapter 1 notice", text.as_bytes())))
+    };
+    expect(&send(&a, &recall), DELIVERED);
+    let by = b.get("/v1/iso20022/notices").json(200)["notices"][0]["signed_by"].take();
+    assert_eq!((&by["account"], &by["key"]), (&0.into(), &key(0).public_key().to_string().into()));
+    assert_eq!(by["signature"], hex::encode(key(0).sign(&context, &signed(0, &recall)).0));
+    assert!(by["height"].is_u64());
+
+    let (other, peer) = (recall.replace("C-56", "C-57"), b.with("content-type", "application/octet-stream"));
+    let post = |account: u32, signer: u32, text: &str| {
+        let signature = key(signer).sign(&context, &signed(account, text));
+        let body = encode(&(account, key(signer).public_key(), signature, &other));
+        peer.call("POST", "/v1/peer/notices", &body).unwrap().status
+    };
+    // Another bank's account, another account's key, and the signature of another text.
+    assert_eq!([post(2, 2, &other), post(0, 2, &other), post(0, 0, &recall)], [403; 3]);
+    assert_eq!(post(0, 0, &other), 204);
+    net.folder.run(&format!("account rekey 0 --member 0 --public-key {}", key(8).public_key())).done();
+    assert_eq!(post(0, 0, &other), 403, "a replaced key still signs");
+    expect(&send(&a, &recall.replace("C-56", "C-58")), DELIVERED);
 }

@@ -216,9 +216,9 @@ fn exchange(mut stream: impl Read + Write, request: &[u8]) -> io::Result<Reply> 
     let mut bytes = Vec::new();
     drop((stream.write_all(request), stream.read_to_end(&mut bytes)));
     let text = String::from_utf8(bytes).map_err(io::Error::other)?;
-    let whole = text
-        .split_once("\r\n\r\n")
-        .filter(|(head, body)| head.contains(&format!("length: {}\r", body.len())));
+    let whole = text.split_once("\r\n\r\n").filter(|(head, body)| {
+        head.starts_with("HTTP/1.1 204") || head.contains(&format!("length: {}\r", body.len()))
+    });
     let (head, body) = whole.ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok(Reply { status: head[9..12].parse().unwrap(), head: head.into(), body: body.into() })
 }

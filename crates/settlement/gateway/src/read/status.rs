@@ -23,7 +23,7 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
     let own = context.buffered_bytes().map(|(owner, bytes)| (owner.to_owned(), bytes));
     let terms = buffers.into_iter().chain(own);
     let buffers: HashMap<_, _> = terms.map(|(owner, bytes)| (owner, bytes as u64)).collect();
-    let Health { hung, problems, warnings, datagram_bytes, other_wire_version, .. } =
+    let Health { hung, problems, warnings, datagram_bytes, other_wire_version, transfers_per_second } =
         (context.sources.health)();
     Ok(StatusReply {
         validator: context.config.me.0.into(),
@@ -40,5 +40,6 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
         warnings,
         datagram_bytes: datagram_bytes.iter().map(|&(peer, bytes)| (peer.0.into(), bytes as u32)).collect(),
         other_wire_version: other_wire_version.iter().map(|peer| peer.0.into()).collect(),
+        transfers_per_second,
     })
 }

@@ -134,13 +134,28 @@ impl Banks {
         member: usize,
         dir: &str,
     ) -> Adapter {
+        let adapter = self.launch_unlisted(command, folder, member, dir);
+        self.lead_to(member, &adapter);
+        adapter
+    }
+
+    pub fn lead_to(&self, member: usize, adapter: &Http) {
+        adapter.address.clone_into(&mut self.balancers[member].target.lock().unwrap());
+    }
+
+    /// The bank's address does not lead to it.
+    pub fn launch_unlisted(
+        &self,
+        command: impl Fn(&str) -> Command,
+        folder: &Folder,
+        member: usize,
+        dir: &str,
+    ) -> Adapter {
         std::fs::create_dir_all(folder.path(dir)).unwrap();
         folder.write(&format!("{dir}/directory.toml"), &self.stated());
         folder.write(&format!("{dir}/adapter.toml"), &format!("instant_seconds = {}", self.instant_seconds));
         let line = format!("adapter --member {member} --dir {dir} --listen 127.0.0.1:0 --timeout 100");
-        let adapter = Adapter::start(command(&line));
-        adapter.address.clone_into(&mut self.balancers[member].target.lock().unwrap());
-        adapter
+        Adapter::start(command(&line))
     }
 }
 

@@ -1,0 +1,85 @@
+//! A standby has the messages of the adapter that pays.
+
+use serde_json::Value;
+
+use super::iso_banks::*;
+use super::messages::{SETTLED, expect, send};
+use super::service::{Adapter, Http};
+use super::standby::promote;
+use super::{eventually, start_net};
+use crate::fixture::Folder;
+
+fn stand_by(banks: &Banks, folder: &Folder, member: usize, dir: &str) -> Adapter {
+    banks.launch_unlisted(|line| folder.command(&format!("{line} --standby")), folder, member, dir)
+}
+
+fn take_over(banks: &Banks, member: usize, standby: &Http) {
+    eventually(|| promote(standby).filter(|reply| reply.status == 200));
+    banks.lead_to(member, standby);
+}
+
+fn pay(payer: &Http, [from, to]: [&str; 2], number: u32) {
+    expect(&send(payer, &pacs_009(from, to, &uetr(number))), SETTLED);
+}
+
+/// The numbers of the UETRs after the `cursor`, and the next cursor. A standby refuses to say that there are none.
+fn read(bank: &Http, cursor: &str) -> Option<(Vec<u32>, String)> {
+    let page: Value =
+        serde_json::from_str(&bank.get(&format!("/v1/iso20022/inbox?after={cursor}")).body).ok()?;
+    let number = |letter: &Value| letter["tag"].as_str().unwrap()[24..].parse::<u32>().unwrap();
+    Some((page["letters"].as_array()?.iter().map(number).collect(), page["cursor"].as_str()?.into()))
+}
+
+fn await_letters(bank: &Http, numbers: &[u32]) -> String {
+    eventually(|| read(bank, "0").filter(|(all, _)| all == numbers)).1
+}
+
+#[test]
+fn a_standby_has_the_inbox_the_outbox_and_the_recalls_although_nobody_else_does() {
+    let (net, banks) = (start_net(), Banks::new());
+    let folder = &net.folder;
+    let (a, b, second) =
+        (banks.start(folder, 0, "a"), banks.start(folder, 1, "b"), stand_by(&banks, folder, 1, "2"));
+    pay(&a, [A, B], 1);
+    let (_, cursor) = read(&b, "0").unwrap();
+    pay(&b, [B, A], 2);
+    let recall = std::fs::read_to_string("../adapter/samples/camt.056.xml").unwrap();
+    let (head, rest) = recall.split_once("<OrgnlUETR>").unwrap();
+    let recall = [head, &original(&uetr(1)), rest.split_once("</OrgnlUETR>").unwrap().1].concat();
+    expect(&send(&a, &recall.replace("10.50", "5.00")), "<StsCd>COMP<");
+    eventually(|| second.get("/v1/iso20022/notices").body.contains("signed_by").then_some(()));
+    pay(&a, [A, B], 3);
+    await_letters(&second, &[1, 3]);
+
+    drop((a, b));
+    take_over(&banks, 1, &second);
+    assert_eq!(read(&second, &cursor).unwrap().0, [3], "the first adapter's cursor is no good");
+    await_letters(&banks.start(folder, 0, "empty"), &[2]);
+    let stranger = second.with("content-type", "application/octet-stream");
+    stranger.call("POST", "/v1/peer/mirror", &[0; 100]).unwrap().fails(403, "forbidden");
+}
+
+/// The payer is down, so only the first adapter has the last letter.
+#[test]
+fn an_adapter_that_comes_back_as_the_standby_hands_over_what_its_successor_lacks() {
+    let (net, banks) = (start_net(), Banks::new());
+    let folder = &net.folder;
+    let (a, b, second) =
+        (banks.start(folder, 0, "a"), banks.start(folder, 1, "b"), stand_by(&banks, folder, 1, "2"));
+    pay(&a, [A, B], 1);
+    await_letters(&second, &[1]);
+    drop(second);
+    pay(&a, [A, B], 2);
+    pay(&b, [B, A], 4);
+    drop((a, b));
+
+    let (second, c) = (banks.start(folder, 1, "2"), banks.start(folder, 2, "c"));
+    pay(&c, [C, B], 3);
+    let cursor = await_letters(&second, &[1, 3]);
+    let first = stand_by(&banks, folder, 1, "b");
+    assert_eq!(await_letters(&first, &[1, 3, 2]), await_letters(&second, &[1, 3, 2]));
+    await_letters(&banks.start(folder, 0, "empty"), &[4]);
+
+    take_over(&banks, 1, &first);
+    assert_eq!(read(&first, &cursor).unwrap().0, [2]);
+}
