@@ -83,6 +83,7 @@ impl Core {
         self.pace
             .slow_to(self.peers.line.proposal_interval(fan_out.unwrap_or(self.peers.committee().size())));
         self.pace.proposal = self.pace.proposal.max(self.config.proposal_interval_min);
+        self.reads.spacing = self.pace.probe;
         self.show_late_batches();
         self.show_manifest();
         let (overdue, holdings) = self.overdue();
@@ -172,7 +173,7 @@ impl Core {
             ping: self.peers.rest.allows_ping().then(|| self.peers.distances.ping(now, peer)).flatten(),
             ..self.heartbeats.newest.clone()
         };
-        self.router.report(now, peer, &mut heartbeat);
+        self.router.report(peer, &mut heartbeat);
         messages::leave_out_newcomers(&mut heartbeat, self.chain.epochs.current().committee());
         self.outbox.send_on(Recipient::One(peer), lane, &Message::Heartbeat(Box::new(heartbeat)));
         if self.peers.rest.is_on() && self.peers[peer].wire >= Some(REST_WIRE_MIN) {
