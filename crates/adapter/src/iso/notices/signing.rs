@@ -1,7 +1,7 @@
 //! A notice is signed with the key of its sender's account, so its receiver can show anybody who has sent it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_client::{Cause, Error, Proofs};
+use switchyard_client::{Error, Proofs};
 use switchyard_crypto::{Context, Purpose};
 use switchyard_types::{AccountId, Digest, Height, PublicKey, Signature, encode};
 use tokio::task::spawn_blocking;
@@ -63,7 +63,7 @@ impl Adapter {
         );
         let (is_its_key, height) = match Box::pin(self.client.latest_account(account, Proofs::Checked)).await
         {
-            Err(Error::Refused { cause, .. }) if cause != Cause::NotFound => {
+            Err(Error::Refused { .. }) => {
                 (self.courier_to(sender)?.post(KEY_CHECK_PATH, encode(&(account, key)).into()).await, None)
             }
             read => read.map(|(height, read)| (read.key == key, Some(height)))?,
