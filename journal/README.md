@@ -792,6 +792,7 @@ The decisions that still hold come first in each group.
 
 - [A guarded fence shuts out old adapters](decisions/a-guarded-fence-shuts-out-old-adapters.md)
 - [A message without a copy](decisions/a-message-without-a-copy.md)
+- [A standby copies the messages](decisions/a-standby-copies-the-messages.md)
 - [A warm standby](decisions/a-warm-standby.md)
 - [An adapter checks its database at every start, and watches its files](decisions/an-adapter-checks-its-database-at-every-start.md)
 - [An adapter fails closed](decisions/an-adapter-fails-closed.md)
@@ -892,6 +893,7 @@ The decisions that still hold come first in each group.
 
 **Measurements**
 
+- [The adapter at twice its rates](measurements/the-adapter-at-twice-its-rates.md)
 - [The adapter on a quiet machine](measurements/the-adapter-on-a-quiet-machine.md)
 - [Where an instant payment waits in the adapter](measurements/where-an-instant-payment-waits.md)
 
