@@ -106,7 +106,7 @@ pub struct Service {
 }
 
 impl Service {
-    /// Asks nothing of the network, which may be down. It must run on a runtime with several threads.
+    /// With its keys listed, it asks nothing of the network, which may be down. It must run on a runtime with several threads.
     pub async fn open(client: Client, options: Options) -> Result<Self, StartError> {
         if let Some(zone) = crate::time::missing_zone() {
             return Err(StartError::TimeZone(zone));
@@ -118,12 +118,11 @@ impl Service {
         let certificate = certificate.transpose()?.map(Arc::new);
         let server = Server::bind(options.listen, certificate.clone())?;
         let pages = options.listen_http.map(|address| Server::bind(address, None)).transpose()?;
-        let (index, writer) = Index::open(&data, client.network_id(), options.member, config.keeping())?;
+        let owner = (options.member, client.network().institution.as_deref());
+        let (index, writer) = Index::open(&data, client.network_id(), owner, config.keeping())?;
         let adapter = Adapter {
             callers: Callers::load(&config)?,
-            keys: KeySet::load(&config, &client.network().genesis, options.member)
-                .await
-                .map_err(StartError::Key)?,
+            keys: KeySet::load(&config, &client, options.member).await.map_err(StartError::Key)?,
             accounts: Accounts::default(),
             progress: watch::Sender::new(Progress::Checking),
             coverage: watch::Sender::new(Coverage::NONE),
@@ -177,9 +176,6 @@ impl Service {
         if let Some(certificate) = adapter.certificate.clone() {
             tokio::spawn(async move { certificate.keep_current().await });
         }
-        if let Err(problem) = adapter.resume_notices() {
-            tracing::error!("cannot go on with undelivered messages: {problem}");
-        }
         let run_out = async {
             stop.await;
             tracing::info!("stopping once the open requests have their answers");
@@ -191,6 +187,7 @@ impl Service {
             never = adapter.keep_tenure() => match never {},
             never = adapter.keep_following_records() => match never {},
             never = adapter.clone().keep_inbox_whole() => match never {},
+            ended = tokio::spawn(adapter.clone().keep_mirroring()) => match ended.expect("a task has panicked") {},
             never = adapter.clone().take_commands() => match never {},
             never = adapter.keep_watching_floors() => match never {},
             never = adapter.monitor.keep_reporting() => match never {},
