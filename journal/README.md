@@ -299,6 +299,7 @@ The decisions that still hold come first in each group.
 - [Getting back to voting sooner](decisions/catching-up.md)
 - [Going on after too many disks are lost](decisions/recovering-by-decision.md)
 - [How many peers a restarted validator must hear](decisions/reports-at-a-restart.md)
+- [Laggards leave the live stream, and fetch in bundles](decisions/laggards-leave-the-stream.md)
 - [Making a sync cheap with 49 validators on one disk](decisions/syncing-the-log.md)
 - [Proving old heights and taking snapshots without copying the accounts](decisions/account-tables.md)
 - [Reaching peers whose keys have changed](decisions/reaching-peers-with-new-keys.md)
