@@ -58,7 +58,7 @@ We kept the middle one, since among 49 a payment passes more relays, and each ad
 - **Resting under a light load too** would save about 40% of the heartbeats there, since the panel's must stay. But followers would then take a second to miss each other, and not 0.35 s. When a site fails with
   its leader, that delays the next leader. It would slow a real outage to lighten a test.
 - **Letting datagrams gather for milliseconds while idle.** A pong would wait too, and its sender cannot be believed about that wait. Neighbours would then seem too far apart to relay for each other.
-- **A higher floor for the pace among many.** A proposal costs each of 49 validators 3 to 4 ms. Half as many would, by arithmetic, still leave over 10 of the 17 cores, and add up to 14 ms to each payment. Strain already slows the pace on a full machine.
+- **A higher floor for the pace among many.** A proposal costs each of 49 validators 3 to 4 ms. Half as many would, by arithmetic, still leave over 10 of the 17 cores, and add up to 14 ms to each payment. Strain already slows the pace on a full machine. We later measured it, and [built it](#how-many-blocks-and-probes-are-needed).
 - **A thread that reads and opens datagrams.** By arithmetic it would take 0.045 cores from the consensus thread in the night, and give it back 0.01 in cache misses. Its own wakings would cost 0.04, and every vote would depend on one more thread.
 - **Checking quorums on the verifiers** would move about 0.04 cores. It is the largest part left after the pieces, but would put a queue on each of a payment's three rounds.
 
@@ -67,3 +67,44 @@ We kept the middle one, since among 49 a payment passes more relays, and each ad
 - A follower that freezes on an idle network is missed by the other followers after up to 1.2 s, and not 0.35. The leader misses it as soon as before.
 - On an idle network, distances follow a new route in 20 s, and not 4.
 - On a busy validator, a vote waits for the porter to wake. If the porter loses its core in the middle of a call, that one link waits for it, as it did before.
+
+## How many blocks and probes are needed
+
+These are 49 validators on `wan5.toml` at 1,000 transfers a second, on that Xeon at real-time priority, one run each. The interval was set by `proposal_interval_ms`.
+
+| | Proposals a second | Cores in all | Datagrams a second from each | p50 / p99 in ms |
+|---|---|---|---|---|
+| Release 0.8.0 | 74 | 19.2 | 1,548 | 127 / 168 |
+| 14 ms, as before | 72 | 19.1 | 1,542 | 127 / 168 |
+| **28 ms, about as kept** | 36 | 12.8 | 1,104 | 136 / 180 |
+| 56 ms | 18 | 9.5 | 897 | 151 / 204 |
+| As before, with 4,000 reads a second. Strain slowed the pace. | 50 | 23.4 | 3,303 | 134 / 176 |
+
+We had feared that the work above had raised the cost from 12 cores to 17. It had not: the 12 was another machine's, and release 0.8.0 takes as much on this one.
+
+**A proposal costs each validator 3.5 ms and 12 datagrams each way.** With no proposals at all, 6.4 cores would remain for heartbeats and payments, so no pace reaches 5 here.
+We raised the floor of a light load to 29 ms among 49 after all, since its wait then only equals that of the reference load. It is never over a third of a round trip, so a network in one place keeps 14 ms.
+
+**The night keeps its pace.** It has 61 proposals a second, of which some make two blocks. Half as many would save 370 of its 21,000 datagrams, and about 0.05 cores on Zen 5 by proportion. They would add 8 ms to the median and up to 16 to the p99.
+
+**Probes were a tenth of the night's datagrams.** Once all members read, each validator sends 48 probes 18 times a second, and signs as many answers. With acknowledgements that was 2,000 datagrams a second each way, which is more than votes and heartbeats together.
+Under a heavy load they are now 100 ms apart and not 55. By arithmetic that saves 900 datagrams and 390 signatures a second. A read of the latest state waits 22 ms longer on average, and 45 at most. No payment waits for a probe.
+
+- One validator could probe for its whole site, which would save about 1,500. But that site's reads would then wait for one machine, and machines are often robbed.
+- Heartbeats could ride with probes, which would save 480. Their intervals would then vary by half, and the detection of frozen peers rests on those.
+
+## The consensus thread's roofline
+
+The floors are for the night on Zen 5, by counting. The shares are from a profile of 15 validators at 45,000 submissions a second on the Xeon, where the thread took 0.38 cores.
+
+| Part | In the night, each second | Floor in cores | Share of the profile |
+|---|---|---|---|
+| Signatures | 140 quorums, 330 parcels, and about 1,000 of its own to sign | 0.05 | 25% |
+| Sleeping and waking | 1,430 turns | 0.02 | 15% |
+| The rest of the kernel | 21,000 datagrams to read | 0.05 | 7% |
+| The cipher, hashing pieces, and copies | 27 MB | 0.04 | 10% |
+| The engine and the links | 2,400 batches and 42,000 frames | 0.03 | 43%, with no function over 1.4% |
+| In all | | **0.19** | Measured among 49: **0.44** |
+
+So the thread is still over twice its floor, and no one part explains that. Checking quorums elsewhere would move 0.03 cores, at the price of a queue in each round. It allocates 50,000 times a second, for 3% of its time.
+We moved nothing more off it, and so did not split `Core`.
