@@ -22,9 +22,25 @@ A job of 2,000 takes 8 ms, and one of 450 takes 3. That matters only where someb
 
 - **The leader and its panel keep short jobs,** since every proposal waits for them. With a backlog, a job takes a quarter of it, up to 512 KiB. So a machine that falls behind checks more cheaply.
 - **The other followers let batches gather** for up to 512 KiB, or two proposals' time under a heavy load. A busy origin's batches usually reach them before the proposal that names them.
-- **When a proposal waits,** such a follower checks that proposal's batches by themselves. The rest goes to another thread.
+- **When a proposal waits,** such a follower checks that proposal's batches first, and adds others only up to 128 KiB. The rest goes to another thread.
 
 Below 96 KiB for each proposal nothing changes, so the reference load is as it was. Networks whose leader carries no batches keep short jobs everywhere.
+
+## Results
+
+The simulator ran `load --cores 8 --tagged --busy 3,4 --packet-us 3 --byte-ns 3 100000x3` among 49, for one seed. We listed its jobs in the last 1.5 s, and priced each by the row for 1,000 keys.
+The simulator itself charges 9 µs for any signature, so its waits show the cost of larger jobs and none of the gain. No real validator's cores were measured.
+
+| | Signatures in a job, outside the panel | µs for each | p50 / p99 in the third second |
+|---|---|---|---|
+| Before | 409 | 6.3 | 160 / 185 |
+| **As kept** | 657 | **5.5** | 161 / 185 |
+| [Hurrying only a proposal's own batches](larger-signature-jobs-exact-hurry.patch), on a later commit | 924 | 4.9 | 160 / 186 |
+
+So 28 of 49 validators save an eighth of their verifiers' time, or about 0.08 cores. We had expected a third. But a proposal whose check is running still hurries whatever else waits, and an urgent job still fills up with it.
+
+The patch ends both. It was not kept, since two tests of starved machines under a light load then missed their limits: a starved leader added 83 ms against 49 and a limit of 80, and starved followers 29 against 24 and a limit of 25.
+We did not trace that. Small batches are probably better checked at once, so the next thing to try is the patch only where 16 KiB or more would be left waiting.
 
 ## What was not built
 

@@ -142,7 +142,7 @@ impl Core {
         let (ready, awaits_check) = self.chain.advance(self.now, &mut self.mempool.pool, &mut self.outbox);
         self.take_carried_batches();
         if awaits_check {
-            self.mempool.checker.hurry(&self.mempool.pool);
+            self.mempool.checker.hurry();
         }
         for proposal in ready {
             let batches = proposal.batches.iter().filter_map(|batch| self.mempool.pool.checked(batch.id));

@@ -74,9 +74,8 @@ impl Checker {
         self.waiting.push_back(batch);
     }
 
-    /// A proposal waits for a check. If that is running already, the other batches need not be cut short.
-    pub fn hurry(&mut self, pool: &Pool) {
-        self.urgent = self.waiting.iter().any(|batch| pool.is_pinned(batch.id));
+    pub fn hurry(&mut self) {
+        self.urgent = !self.waiting.is_empty();
     }
 
     /// Whether there is more to check than a quiet network ever has.
@@ -126,14 +125,13 @@ impl Checker {
     }
 
     fn room_bytes(&self, pool: &Pool) -> usize {
-        if self.rhythm.is_awaited {
-            return (self.waiting_bytes / BACKLOG_PARTS).clamp(SHORT_JOB_BYTES_MAX, JOB_BYTES_MAX);
-        }
         let pinned = self.waiting.iter().filter(|batch| pool.is_pinned(batch.id));
-        match pinned.map(|batch| batch.id.bytes as usize).sum::<usize>() {
-            bytes if self.urgent && bytes > 0 => bytes.min(JOB_BYTES_MAX),
-            _ => JOB_BYTES_MAX,
-        }
+        let bytes = match (self.rhythm.is_awaited, self.urgent) {
+            (true, _) => self.waiting_bytes / BACKLOG_PARTS,
+            (false, true) => pinned.map(|batch| batch.id.bytes as usize).sum(),
+            (false, false) => self.waiting_bytes,
+        };
+        bytes.clamp(SHORT_JOB_BYTES_MAX, JOB_BYTES_MAX)
     }
 
     pub fn finish(&mut self, now: Time, job: u64) -> Vec<Unchecked> {

@@ -105,7 +105,9 @@ fn jobs(is_awaited: bool, waiting: u16, pinned: u16) -> Vec<usize> {
         }
         assert!(mempool.add(now, batch, ORIGIN, Some(ORIGIN)) == Arrival::New);
     }
-    mempool.checker.hurry(&mempool.pool);
+    if pinned > 0 {
+        mempool.checker.hurry();
+    }
     let next = || {
         mempool.checker.due().filter(|due| *due <= now)?;
         let Output::Check { batches, .. } = mempool.checker.start(now, &mempool.pool) else { panic!() };
@@ -122,7 +124,7 @@ fn jobs_that_others_await_are_short_unless_there_is_a_backlog() {
 
 #[test]
 fn other_jobs_fill_up_but_a_proposal_waits_only_for_its_own_batches() {
-    assert_eq!([jobs(false, 7, 0), jobs(false, 9, 0), jobs(false, 7, 1)], [vec![], vec![8], vec![1]]);
+    assert_eq!([jobs(false, 7, 0), jobs(false, 9, 0), jobs(false, 7, 3)], [vec![], vec![8], vec![3]]);
 }
 
 #[test]
