@@ -583,6 +583,7 @@ The decisions that still hold come first in each group.
 - [A client with state for each stream](decisions/a-client-with-state-for-each-stream.md)
 - [A feed for one account](decisions/a-feed-for-one-account.md)
 - [A feed needs no lease](decisions/a-feed-needs-no-lease.md)
+- [A light busy member](decisions/a-light-busy-member.md)
 - [A short genesis](decisions/a-short-genesis.md)
 - [Clients' connections inside the buffer cap](decisions/client-memory.md)
 - [Four limits that stay](decisions/four-limits-that-stay.md)
