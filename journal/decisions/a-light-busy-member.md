@@ -1,7 +1,7 @@
 # A light busy member
 
 **Result.** A member with 40,000 writes and 80,000 reads a second now receives 6.1 MB/s from its validator, where it received 20.0. Both directions together take 16,600 packets a second, where they took 38,800.
-`bench` needs 0.74 cores for that load, where it needed 2.5. A failover multiplied the bytes received by four, and now adds a tenth.
+`bench` needs 0.74 cores for that load, where it needed 2.5. Those figures are for one writing thread, and it now uses two. A failover multiplied the bytes received by four, and now adds a tenth.
 **Missed:** a write costs 10.8 µs (target 6) and a read 3.5 (target 2). The 8.7 MB/s of submissions are unchanged. Files and lists still fail over by races and their tokens.
 
 ## The problem
@@ -41,7 +41,7 @@ An outcome from a later release spoils it too. Our first version then closed the
 A program that needs them calls `latest_account`, at the old price.
 
 **A pipeline, and lists of reads.** An earlier profile was flat, and we blamed one future for each call. Much of it was `bench`'s ten threads. Each woke every millisecond for a few submissions, made its own system calls, and checked every block's certificate again.
-With cheaper calls, three threads do, and they share what they prove. The table is for one writing thread. We then gave it two, since a thread at 0.46 has no slack on a machine that loses half its time.
+With cheaper calls, three threads do, and they share what they prove. The table is for one writing thread. We then gave it two, since a thread at 0.46 has no slack on a machine that loses half its time. The two take 0.54 cores together, or 13.4 µs a write, and the packets rise to 18,800 a second.
 
 Requests for trusted reads now take 1,000 items, and not 256. That spares requests and rounds of freshness, and the reads' waits did not change.
 
@@ -62,8 +62,9 @@ The cost is a further round trip, to the farthest witness, and some reading at 2
 **Leaving a validator that lags.** Waits cannot tell a slow machine from a backlog, and a backlog only follows its load to a stand-in. Regular test copies would have the same fault, since one copy always finds room.
 So the client compares heights. It asks a near rival, and 200 ms later its own validator. A stall of the client or its line can only make the second height larger. The rival must prove its height, or any near liar could draw the load away.
 Our first version did not look at the backlog. With four validators 300 ms apart and a pause of 3 s, waits stayed near 7 s in 5 of 19 runs, where the build before recovered in all of its 4.
-Those of the five that we looked into had a second stall, probably of the shared disk, and then a move of the load. We could not tell which rule had moved it, and on a disk in memory the two builds did equally well.
+The three of those that we looked into had a second stall, probably of the shared disk, and then a move of the load. We could not tell which rule had moved it, and on a disk in memory the two builds did equally well.
 A validator that works off a stall can lag for that very reason. So a lag now moves nothing if a submission has waited over 1.5 s, or within a stand-in's term.
+That guard was not run on a network, and may not be the cure. Against the same later validators, the earlier client was as slow to recover as this one, in 2 of 9 runs each. All four had first waits of over 10 s, so a longer stall.
 
 This misses a validator that keeps up with the chain but sends its batches late. For that, the client still relies on the validator's own word that it is slow, which now moves reads too.
 
