@@ -258,7 +258,8 @@ impl Core {
             self.outbox.send_to(holder, &Message::Request(request));
         }
         let (epoch, sequence) = (self.epoch_number(), Sequence(u64::MAX));
-        for (holder, mut missing) in self.mempool.asks(outlook) {
+        let answer_time = 2 * (outlook.round_trip + self.peers.queueing(self.now)) + crate::tuning::TICK;
+        for (holder, mut missing) in self.mempool.asks(outlook, answer_time) {
             while !missing.is_empty() {
                 let batches = take_request(&mut missing);
                 self.outbox.send_to(holder, &Message::Request(Request::Batches { epoch, sequence, batches }));

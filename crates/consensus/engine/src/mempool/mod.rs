@@ -262,6 +262,9 @@ impl Mempool {
             // Otherwise the next one to come would displace it.
             if self.reports.is_available(named, outlook) {
                 self.pool.mark_newest_available(named);
+                // So many hold it that it need not go with its proposal.
+                let large = self.pool.get_mut(named.id).filter(|_| named.id.bytes > SLOW_BODY_BYTES);
+                large.into_iter().for_each(|held| held.dealt_by = Some(named.source));
             }
             self.pool.sort_in(named, number);
         }
@@ -444,8 +447,8 @@ impl Mempool {
     }
 
     /// What a leader should ask of each validator.
-    pub fn asks(&mut self, outlook: &Outlook) -> BTreeMap<ValidatorId, Vec<BatchId>> {
-        self.reports.asks(outlook, |batch, available| {
+    pub fn asks(&mut self, outlook: &Outlook, answer_time: Duration) -> BTreeMap<ValidatorId, Vec<BatchId>> {
+        self.reports.asks((outlook, answer_time), |batch, available| {
             let is_eligible = available || !self.quarantine.applies(batch.source, batch.id, outlook.now);
             is_eligible && self.pool.is_lacking(batch)
         })

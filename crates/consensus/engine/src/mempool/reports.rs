@@ -12,6 +12,7 @@
 //! The same rules apply to the holdings in a [manifest](super::manifests), by which a long queue is reported.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use switchyard_types::*;
 
@@ -29,6 +30,9 @@ const ALL_REPORTS_MAX: usize = 16 << 10;
 const HEARTBEATS_PER_SHIFT: u32 = 8;
 /// The leader first asks only so many for a batch, since each of them sends all of it.
 const FIRST_ASKS: usize = 3;
+/// For a larger batch it asks one holder, then those few, and only then more than can lie. A leader whose line is late
+/// lacks many such batches, and all those copies would keep it late.
+const COPIED_BYTES_MAX: u32 = 16 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub struct Count {
@@ -55,8 +59,13 @@ impl Count {
     }
 
     /// Whom a leader should ask for what has this `digest`, beside those that it has `asked`. For what is urgent
-    /// it asks more than can lie. Near holders come first: what is owed has more honest holders than can be far.
-    fn whom_to_ask(&self, digest: Digest, asked: ValidatorSet, outlook: &Outlook) -> Vec<ValidatorId> {
+    /// it asks more than can lie, if `most` allows. Near holders come first: what is owed has more honest holders than can be far.
+    fn whom_to_ask(
+        &self,
+        digest: Digest,
+        (asked, most): (ValidatorSet, usize),
+        outlook: &Outlook,
+    ) -> Vec<ValidatorId> {
         let sure = outlook.liars_max + 1;
         let wanted = if self.is_urgent(outlook) { sure } else { sure.min(FIRST_ASKS) };
         let mut holders: Vec<_> = self.holders.iter().collect();
@@ -67,7 +76,7 @@ impl Count {
                 digest.0[holder.index() % digest.0.len()],
             )
         });
-        holders.truncate(wanted);
+        holders.truncate(wanted.min(most));
         holders.retain(|&holder| !asked.contains(holder));
         holders
     }
@@ -81,8 +90,8 @@ pub struct Reports {
     lists: Vec<(Vec<Overdue>, Height)>,
     /// Each count is beside the height after which its batch was committed, if it was.
     counts: Map<Key, (Option<Height>, Count)>,
-    /// Whom this validator has lately asked for each batch, as leader.
-    asked: Map<BatchId, ValidatorSet>,
+    /// Whom this validator has lately asked for each batch, as leader, and when it first did.
+    asked: Map<BatchId, (ValidatorSet, Time)>,
     pub manifests: Manifests,
 }
 
@@ -212,10 +221,10 @@ impl Reports {
             .map(|(_, digest, manifest)| (digest, manifest))
     }
 
-    /// What a leader should ask of each validator.
+    /// What a leader should ask of each validator. An honest holder's answer comes within `answer_time`.
     pub fn asks(
         &mut self,
-        outlook: &Outlook,
+        (outlook, answer_time): (&Outlook, Duration),
         is_wanted: impl Fn(BatchRef, bool) -> bool,
     ) -> BTreeMap<ValidatorId, Vec<BatchId>> {
         let mut asks = BTreeMap::<_, Vec<_>>::new();
@@ -226,17 +235,29 @@ impl Reports {
             self.counts.iter().map(|(&(id, source), (_, count))| (BatchRef { id, source }, *count));
         let mut lacking: Vec<_> = reported.filter(is_lacking).collect();
         lacking.sort_unstable_by_key(|(batch, _)| (batch.id, batch.source));
-        let mut ask = |batch: BatchRef, count: Count, asked: &mut ValidatorSet| {
-            for holder in count.whom_to_ask(batch.id.digest, *asked, outlook) {
+        let mut ask = |batch: BatchRef, count: Count, asked: &mut ValidatorSet, most| {
+            for holder in count.whom_to_ask(batch.id.digest, (*asked, most), outlook) {
                 asked.insert(holder);
                 asks.entry(holder).or_default().push(batch.id);
             }
         };
         for (batch, count) in lacking {
-            ask(batch, count, self.asked.entry(batch.id).or_default());
+            let (asked, since) = self.asked.entry(batch.id).or_insert((ValidatorSet::default(), outlook.now));
+            let most = match outlook.now - *since {
+                _ if batch.id.bytes <= COPIED_BYTES_MAX => usize::MAX,
+                waited if waited < answer_time => 1,
+                waited if waited < answer_time * 2 => FIRST_ASKS,
+                waited if waited < answer_time * 3 => usize::MAX,
+                _ => {
+                    (*asked, *since) = (ValidatorSet::default(), outlook.now);
+                    1
+                }
+            };
+            ask(batch, count, asked, most);
         }
         for (batch, count) in self.manifests.unasked().filter(is_lacking) {
-            ask(batch, count, &mut self.asked.get(&batch.id).copied().unwrap_or_default());
+            let (mut asked, _) = self.asked.get(&batch.id).copied().unwrap_or_default();
+            ask(batch, count, &mut asked, usize::MAX);
         }
         asks
     }
@@ -255,7 +276,8 @@ impl Reports {
     /// Whom a leader should ask for which manifest.
     pub fn manifest_asks(&mut self, outlook: &Outlook) -> Vec<(ValidatorId, Request)> {
         let ask = |((origin, digest), count): (_, Count)| {
-            let holders = count.whom_to_ask(digest, ValidatorSet::default(), outlook).into_iter();
+            let holders =
+                count.whom_to_ask(digest, (ValidatorSet::default(), usize::MAX), outlook).into_iter();
             holders.map(move |holder| (holder, Request::Manifest { origin, digest }))
         };
         self.manifests.lacking().into_iter().flat_map(ask).collect()
@@ -269,15 +291,47 @@ impl Reports {
         }
     }
 
-    /// Lets [`Self::asks`] ask again, in case a request or its answer was lost.
+    /// Lets [`Self::asks`] ask again, in case a request or its answer was lost. For a large batch that is still
+    /// reported, it does so by its own clock.
     pub fn forget_asks(&mut self) {
-        self.asked.clear();
+        let reported: crate::Set<_> = self.counts.keys().map(|(id, _)| *id).collect();
+        self.asked.retain(|id, _| id.bytes > COPIED_BYTES_MAX && reported.contains(id));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_leader_asks_more_holders_for_a_large_batch_only_when_the_first_have_had_their_time() {
+        let (committee, answer_time) = (Committee::new(49), crate::ms(300));
+        let copies_asked = |bytes| {
+            let (mut reports, all) = (Reports::new(committee), committee.validators().collect());
+            let batch = BatchRef { id: BatchId { digest: Digest::ZERO, bytes }, source: ValidatorId(1) };
+            for holder in committee.validators() {
+                reports.take(holder, &[Overdue { batch, available: true }], Height(0));
+            }
+            reports.count(all, |_| None);
+            [0, 250, 350, 650, 950].map(|at| {
+                let (now, network_time, trip) = (Time(0) + crate::ms(at), Timestamp(0), answer_time);
+                let outlook = Outlook {
+                    now,
+                    network_time,
+                    round_trip: trip,
+                    near: all,
+                    trip,
+                    quorum: 33,
+                    liars_max: 16,
+                };
+                let asked = reports.asks((&outlook, answer_time), |_, _| true).len();
+                reports.forget_asks();
+                asked
+            })
+        };
+        assert_eq!(copies_asked(1 << 10), [17; 5]);
+        assert_eq!(copies_asked(128 << 10), [1, 0, 2, 14, 1]);
+    }
 
     #[test]
     fn among_many_origins_each_has_its_time_in_everybodys_short_list() {
