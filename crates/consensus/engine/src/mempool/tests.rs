@@ -5,6 +5,7 @@ use super::*;
 use crate::tuning::{LEADER_SLACK, TICK};
 use crate::{Output, ms};
 
+const ANSWER_TIME: Duration = Duration::from_millis(300);
 const ME: ValidatorId = ValidatorId(0);
 const ORIGIN: ValidatorId = ValidatorId(1);
 const OTHER: ValidatorId = ValidatorId(2);
@@ -170,11 +171,14 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     quarantine(&mut leader, LIAR);
     (0..7).for_each(|number| _ = hold(&mut leader, LIAR, batch(number, BATCH_BYTES_MAX)));
     hear(&mut leader, &[ORIGIN, OTHER], named, false);
-    assert!(leader.asks(&outlook(Time(0)), Duration::ZERO).is_empty());
+    assert!(leader.asks(&outlook(Time(0)), ANSWER_TIME).is_empty());
 
     // The follower has also heard the liar, which tells the leader nothing.
     hear(&mut leader, &[ORIGIN, OTHER], named, true);
-    assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0)), Duration::ZERO).into_keys()), [ORIGIN, OTHER]);
+    let asks = [Time(0), Time(0) + ANSWER_TIME].map(|now| leader.asks(&outlook(now), ANSWER_TIME));
+    let mut asked = Vec::from_iter(asks.into_iter().flat_map(BTreeMap::into_keys));
+    asked.sort();
+    assert_eq!(asked, [ORIGIN, OTHER]);
     assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER, FIRST));
     leader.pool.get_mut(named.id).unwrap().checked = true;
     hear(&mut leader, &[], named, true);
@@ -413,7 +417,7 @@ fn whatever_a_manifest_makes_owed_the_leader_fetches_and_proposes_despite_a_riva
     assert!([ORIGIN, OTHER].iter().all(|&holder| asked.contains(&(holder, request.clone()))));
     leader.take_manifest(LIAR, follower.manifests().get(LIAR, holdings[0].manifest).unwrap().clone(), None);
     leader.take_manifest(LIAR, vec![batch(999, 100).id()], Some(Time(0)));
-    assert_eq!(Vec::from_iter(leader.asks(&now, Duration::ZERO).values().map(Vec::len)), [500, 500]);
+    assert_eq!(Vec::from_iter(leader.asks(&now, ANSWER_TIME).values().map(Vec::len)), [500, 500]);
     for batch in &batches {
         assert!(leader.add_reported(&now, batch, OTHER, FIRST));
         leader.pool.get_mut(batch.id()).unwrap().checked = true;
@@ -458,7 +462,7 @@ fn a_leader_asks_once_for_a_batch_that_a_manifest_repeats() {
     let (mut leader, batches) = (mempool(), vec![batch(0, 100); 500]);
     hear_holdings(&mut leader, &[ORIGIN, OTHER], &holdings_of(&mut mempool(), &batches));
     leader.take_manifest(LIAR, batches.iter().map(Batch::id).collect(), None);
-    assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0)), Duration::ZERO).values().map(Vec::len)), [1, 1]);
+    assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0)), ANSWER_TIME).values().map(Vec::len)), [1, 1]);
 }
 
 /// When work is first overdue, if the liar lists one queue in a new manifest `every` so many ticks.
