@@ -1,14 +1,14 @@
 //! The heavy work on parcels: abridging, packing, coding and hashing, and their inverses.
 //!
 //! A [`CodeJob`] owns all that it needs, so any thread can run it. The router has one out at a time, since the tables of payers'
-//! keys travel with it.
+//! keys and recent holds travel with it.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use switchyard_types::*;
 
-use crate::wire::{Abridger, Frames, Label, Parcel, Piece, Shape, ToldKeys};
+use crate::wire::{Abridger, Frames, Label, Parcel, Piece, RecentHolds, Shape, Source, ToldKeys, Unread};
 use crate::{Deal, Input};
 
 /// Less work than this takes no longer than handing it to another thread.
@@ -18,6 +18,7 @@ pub struct CodeJob {
     pub(crate) now: Time,
     pub(crate) signer: (NetworkId, SecretKey),
     pub(crate) tables: Tables,
+    pub(crate) news: News,
     /// This validator's parcels, as yet with no pieces, and whether each is to have tiers.
     pub(crate) deals: Vec<(Deal, bool)>,
     /// Others' parcels of which enough pieces have come.
@@ -27,12 +28,23 @@ pub struct CodeJob {
 pub struct Coded {
     pub(crate) tables: Tables,
     pub(crate) deals: Vec<Deal>,
-    /// An error is the author's fault. There is no parcel if it needs a key that has not been told.
-    pub(crate) parcels: Vec<(Label, std::io::Result<Option<Parcel>>)>,
+    /// An error is the author's fault.
+    pub(crate) parcels: Vec<(Label, std::io::Result<Result<Parcel, Unread>>)>,
+}
+
+/// What the table of holds has yet to learn.
+#[derive(Default)]
+pub(crate) struct News {
+    /// The leader and the busy origins.
+    pub streams: ValidatorSet,
+    pub fetched: Vec<Batch>,
+    pub fetched_bytes: usize,
+    pub committed: Vec<BatchId>,
 }
 
 pub(crate) struct Tables {
     pub abridger: Abridger,
+    pub holds: RecentHolds,
     /// By author and its process.
     pub told: BTreeMap<(ValidatorId, u64), ToldKeys>,
 }
@@ -45,13 +57,22 @@ impl CodeJob {
     pub(crate) fn is_light(&self) -> bool {
         let own = self.deals.iter().map(|(deal, _)| deal.parcel.bytes());
         own.chain(self.parcels.iter().map(|(_, frames)| frames.shape.parcel_bytes)).sum::<usize>()
+            + self.news.fetched_bytes
             <= LIGHT_BYTES_MAX
     }
 
     pub(crate) fn finish(self) -> Coded {
-        let Self { now, signer: (network, key), mut tables, deals, parcels } = self;
+        let Self { now, signer: (network, key), mut tables, news, deals, parcels } = self;
+        news.fetched.iter().for_each(|batch| tables.holds.add(now, batch, Source::Fetched));
+        news.committed.iter().for_each(|&batch| tables.holds.note_commit(batch));
+        let keep_holds = |holds: &mut RecentHolds, author, parcel: &Parcel| {
+            let source = if news.streams.contains(author) { Source::Stream } else { Source::Stray };
+            parcel.batches().iter().for_each(|batch| holds.add(now, batch, source));
+        };
         let cut = |(deal, is_tiered): (Deal, bool)| {
-            let contents = deal.parcel.contents(now, &mut tables.abridger);
+            let holds = if is_tiered { &tables.holds } else { &RecentHolds::default() };
+            let contents = deal.parcel.contents_citing(now, &mut tables.abridger, holds);
+            keep_holds(&mut tables.holds, deal.label.author, &deal.parcel);
             let shape =
                 Shape::new(contents.len(), is_tiered).expect("a proposal and its batches fit a parcel");
             Deal { pieces: Piece::cut_to(&network, &key, deal.label, shape, contents), ..deal }
@@ -59,7 +80,11 @@ impl CodeJob {
         let deals = deals.into_iter().map(cut).collect();
         let rebuild = |(label, frames): (Label, Frames)| {
             let keys = tables.told.entry((label.author, label.start)).or_default();
-            (label, Parcel::rebuild(frames.shape, |index| frames.get(index), keys))
+            let parcel = Parcel::rebuild(frames.shape, |index| frames.get(index), (keys, &tables.holds));
+            if let Ok(Ok(parcel)) = &parcel {
+                keep_holds(&mut tables.holds, label.author, parcel);
+            }
+            (label, parcel)
         };
         let parcels = parcels.into_iter().map(rebuild).collect();
         Coded { tables, deals, parcels }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use switchyard_engine::Deal;
 use switchyard_engine::wire::{
-    Abridger, Label, LadenNote, Message, Parcel, Piece, PieceFrame, Shape, ToldKeys,
+    Abridger, Label, LadenNote, Message, Parcel, Piece, PieceFrame, RecentHolds, Shape, Source, ToldKeys,
 };
 use switchyard_types::*;
 
@@ -61,6 +61,7 @@ pub struct Watched {
 pub struct Opener {
     watched: VecDeque<Watched>,
     keys: BTreeMap<ValidatorId, ToldKeys>,
+    holds: RecentHolds,
 }
 
 impl Opener {
@@ -91,11 +92,16 @@ impl Opener {
                 Parcel::rebuild(
                     shape,
                     |index| watched.frames[index].as_deref(),
-                    self.keys.entry(label.author).or_default(),
+                    (self.keys.entry(label.author).or_default(), &self.holds),
                 )
                 .ok()?
+                .ok()
             })
             .flatten();
+        parcel
+            .iter()
+            .flat_map(Parcel::batches)
+            .for_each(|batch| self.holds.add(Time(0), batch, Source::Fetched));
         Some((watched, parcel.iter().flat_map(|parcel| parcel.messages(label.epoch)).collect()))
     }
 }

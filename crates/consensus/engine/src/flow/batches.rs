@@ -89,7 +89,9 @@ impl Core {
                 let named = awaited.copied().filter(|named| named.id == id).last();
                 named.into_iter().for_each(|named| self.name_withholder(named, None));
             }
+            self.router.note_fetched(&batch);
             self.on_batch(from, batch, None);
+            self.run_coder();
         }
     }
 

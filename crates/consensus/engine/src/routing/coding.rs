@@ -3,17 +3,22 @@
 use switchyard_types::*;
 
 use super::{Offence, Router};
-use crate::coder::{CodeJob, Coded, Tables};
+use crate::coder::{CodeJob, Coded, News, Tables};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Abridger, Label, Parcel, Piece};
+use crate::wire::{Abridger, Label, Parcel, Piece, RecentHolds, Unread};
 use crate::{Deal, Output, Route};
 
 /// A job takes no further parcel to rebuild once those that it has may come to so much.
 const JOB_BYTES_MAX: usize = 2 << 20;
+/// The table of holds is told of no more fetched or committed batches than this with one job.
+const NEWS_MAX: usize = 8192;
 
 pub struct Coding {
     /// None while a job is out.
-    abridger: Option<Abridger>,
+    tables: Option<(Abridger, RecentHolds)>,
+    /// What the holds took when they were last here.
+    pub holds_bytes: usize,
+    news: News,
     /// This validator's parcels that wait for the next job, and whether each is to have tiers.
     pub deals: Vec<(Deal, bool)>,
     /// What the job that is out may hold of others' parcels.
@@ -22,20 +27,57 @@ pub struct Coding {
 
 impl Default for Coding {
     fn default() -> Self {
-        Self { abridger: Some(Abridger::default()), deals: Vec::new(), bytes: 0 }
+        Self {
+            tables: Some(Default::default()),
+            holds_bytes: 0,
+            news: News::default(),
+            deals: Vec::new(),
+            bytes: 0,
+        }
     }
 }
 
 impl Router {
+    /// The batch was missed, and parcels may wait for its holds.
+    pub fn note_fetched(&mut self, batch: &Batch) {
+        let news = &mut self.coding.news;
+        if !self.hands.is_empty() && news.fetched_bytes < JOB_BYTES_MAX && news.fetched.len() < NEWS_MAX {
+            news.fetched_bytes += batch.bytes().len();
+            news.fetched.push(batch.clone());
+        }
+    }
+
+    /// Only an author that deals needs to know which holds have committed.
+    pub(super) fn note_citable(&mut self, proposal: &Proposal) {
+        let committed = &mut self.coding.news.committed;
+        if self.hands.get(&self.me).is_some_and(|hand| hand.has_parcels()) && committed.len() < NEWS_MAX {
+            committed.extend(proposal.batches.iter().map(|batch| batch.id));
+        }
+    }
+
+    pub(super) fn forget_old_holds(&mut self, now: Time) {
+        if let Some((_, holds)) = &mut self.coding.tables {
+            holds.forget_old(now);
+            self.coding.holds_bytes = holds.bytes();
+        }
+    }
+
     /// All that waits, unless a job is out. Authors take turns.
     pub fn next_job(
         &mut self,
         now: Time,
         signer: impl FnOnce() -> (NetworkId, SecretKey),
     ) -> Option<CodeJob> {
-        let has_work = !self.coding.deals.is_empty() || self.hands.values().any(|hand| hand.has_whole());
-        let mut tables =
-            Tables { abridger: self.coding.abridger.take_if(|_| has_work)?, told: Default::default() };
+        let has_work = !self.coding.deals.is_empty()
+            || !self.coding.news.fetched.is_empty()
+            || self.hands.values().any(|hand| hand.has_whole());
+        let (abridger, holds) = self.coding.tables.take_if(|_| has_work)?;
+        let mut tables = Tables { abridger, holds, told: Default::default() };
+        let news = News {
+            streams: self.busy.iter().chain(self.leader).collect(),
+            ..std::mem::take(&mut self.coding.news)
+        };
+        self.coding.bytes = news.fetched_bytes;
         let mut parcels = Vec::new();
         while self.coding.bytes < JOB_BYTES_MAX
             && let Some(hand) =
@@ -54,6 +96,7 @@ impl Router {
             now,
             signer: signer(),
             tables,
+            news,
             deals: std::mem::take(&mut self.coding.deals),
             parcels,
         })
@@ -68,7 +111,7 @@ impl Router {
         outbox: &mut Outbox,
     ) -> Vec<Result<(Label, Parcel), Offence>> {
         let Coded { tables, deals, parcels } = coded;
-        (self.coding.abridger, self.coding.bytes) = (Some(tables.abridger), 0);
+        (self.coding.holds_bytes, self.coding.bytes) = (tables.holds.bytes(), 0);
         for ((author, start), keys) in tables.told {
             if let Some(hand) = self.hands.get_mut(&author).filter(|hand| hand.is_of(start)) {
                 hand.keys = keys;
@@ -86,13 +129,16 @@ impl Router {
                 (Err(_), _) => {
                     taken.push(Err(Offence { by: label.author, what: "its pieces make no parcel" }))
                 }
-                (Ok(Some(mut parcel)), Some(hand)) => {
+                (Ok(Ok(mut parcel)), Some(hand)) => {
                     hand.keep_batches(&label, &mut parcel);
                     taken.push(Ok((label, parcel)));
                 }
+                (Ok(Err(Unread::Lacks(batches))), Some(hand)) => hand.await_holds(&label, batches),
                 (Ok(_), _) => {}
             }
         }
+        self.hands.values_mut().for_each(|hand| hand.retry_citing(&tables.holds));
+        self.coding.tables = Some((tables.abridger, tables.holds));
         self.make_room();
         taken
     }

@@ -16,7 +16,8 @@ use crate::budget::PIECES_BYTES_MAX;
 use crate::tuning::{BLAME_PATIENCE, PIECE_LIFETIME};
 use crate::voting::outbox::Outbox;
 use crate::wire::{
-    Circle, Frames, Label, Lane, Node, Parcel, PieceFrame, Plan, Shape, Tier, ToldKeys, covers,
+    BatchKey, Circle, Frames, Label, Lane, Node, Parcel, PieceFrame, Plan, RecentHolds, Shape, Tier,
+    ToldKeys, covers,
 };
 
 /// Votes and pieces that are under way may still go by an earlier plan.
@@ -24,6 +25,9 @@ const PLANS_KEPT: usize = 8;
 /// If a larger share of the validators pass nothing on, a reserve does not make up for it twice over.
 const FLAT_LOSS_MAX: f32 = 0.15;
 const FLAT_LOSS_GAIN: f32 = 0.125;
+
+/// A parcel waits for the holds of no more batches, which keeps the list within what any parcel counts for.
+const AWAITED_BATCHES_MAX: usize = 256;
 
 /// What no honest validator does.
 #[derive(Debug, PartialEq, Eq)]
@@ -52,6 +56,8 @@ pub struct Hand {
     pub misses: Misses,
     /// The serials of the parcels that wait to be rebuilt, and when one last had its turn.
     whole: VecDeque<u64>,
+    /// The same for those that wait for the holds of some batches.
+    citing: BTreeMap<u64, Vec<BatchKey>>,
     pub last_coded: Time,
     /// They are away while the coder has a parcel of this author's.
     pub keys: ToldKeys,
@@ -96,6 +102,7 @@ impl Hand {
             flat_loss: 0.0,
             misses: Misses::default(),
             whole: VecDeque::new(),
+            citing: BTreeMap::new(),
             last_coded: Time(0),
             keys: ToldKeys::default(),
             ration,
@@ -219,6 +226,7 @@ impl Hand {
         self.wants.forget_through(self.floor);
         self.unsettled.retain(|&its| its != serial);
         self.whole.retain(|&its| its != serial);
+        self.citing.remove(&serial);
     }
 
     pub fn forget_old(&mut self, now: Time) {
@@ -337,6 +345,31 @@ impl Hand {
 
     pub fn has_whole(&self) -> bool {
         !self.whole.is_empty()
+    }
+
+    pub fn has_parcels(&self) -> bool {
+        !self.parcels.is_empty()
+    }
+
+    pub fn await_holds(&mut self, label: &Label, batches: Vec<BatchKey>) {
+        if let Some(held) = self.parcels.get_mut(&label.serial).filter(|held| held.label == *label)
+            && !std::mem::replace(&mut held.has_waited, true)
+        {
+            self.citing.insert(label.serial, batches[..batches.len().min(AWAITED_BATCHES_MAX)].to_vec());
+        }
+    }
+
+    pub fn awaits_holds(&self) -> bool {
+        !self.citing.is_empty()
+    }
+
+    /// Has those parcels rebuilt again whose holds have all come.
+    pub fn retry_citing(&mut self, holds: &RecentHolds) {
+        let have_come = |_: &u64, batches: &mut Vec<BatchKey>| {
+            while batches.pop_if(|batch| holds.has(batch)).is_some() {}
+            batches.is_empty()
+        };
+        self.whole.extend(self.citing.extract_if(.., have_come).map(|(serial, _)| serial));
     }
 
     /// The next parcel to rebuild. There must be one.

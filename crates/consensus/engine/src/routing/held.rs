@@ -66,6 +66,8 @@ pub struct Held {
     pub cover_askers: ValidatorSet,
     /// Once it is rebuilt, and until the proposal has room for them.
     pub batches: Option<(ProposalId, Vec<Batch>)>,
+    /// It has cited holds that were not here, and is read only once more.
+    pub has_waited: bool,
     /// What the circle's relays have passed on.
     shared: usize,
     /// Who was last asked for it.
@@ -125,6 +127,7 @@ impl Held {
             askers: ValidatorSet::default(),
             cover_askers: ValidatorSet::default(),
             batches: None,
+            has_waited: false,
             shared: 0,
             helper: None,
             passed: 0,

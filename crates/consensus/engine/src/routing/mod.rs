@@ -227,6 +227,7 @@ impl Router {
         self.company = company;
         self.sites.review(now, company.slow, distance);
         self.repair.review(now);
+        self.forget_old_holds(now);
         self.review_route(now);
         for hand in self.hands.values_mut() {
             (hand.neighbours.queueing, hand.wants.flat_spread) =
@@ -344,7 +345,7 @@ impl Router {
 
     /// Of the authors that do not lead, whoever holds the most makes room.
     fn make_room(&mut self) {
-        let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.bytes);
+        let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.bytes + self.coding.holds_bytes);
         while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > room {
             let rank = |hand: &&mut Hand| {
                 let bytes = hand.sheddable_bytes();
@@ -502,6 +503,7 @@ impl Router {
     }
 
     pub fn note_commit(&mut self, proposal: &Proposal) {
+        self.note_citable(proposal);
         let leaders = self.leader.map(|leader| (leader, proposal.batch_bytes() + proposal_bytes(proposal)));
         let origins = proposal.batches.iter().map(|batch| (batch.source, batch.id.bytes as usize));
         for (author, bytes) in origins.filter(|(origin, _)| self.leader != Some(*origin)).chain(leaders) {
@@ -557,7 +559,7 @@ impl Router {
     /// Whether pieces of the leader's or a busy origin's are expected.
     pub fn awaits_pieces(&self) -> bool {
         let mut hands = self.busy.iter().chain(self.leader).filter_map(|author| self.hands.get(&author));
-        self.coding.bytes > 0 || hands.any(|hand| hand.asking_due().is_some())
+        self.coding.bytes > 0 || hands.any(|hand| hand.asking_due().is_some() || hand.awaits_holds())
     }
 
     pub fn has_blamed_lately(&self, now: Time) -> bool {
@@ -565,6 +567,9 @@ impl Router {
     }
 
     pub fn bytes(&self) -> usize {
-        self.early.bytes() + self.coding.bytes + self.hands.values().map(Hand::bytes).sum::<usize>()
+        self.early.bytes()
+            + self.coding.bytes
+            + self.coding.holds_bytes
+            + self.hands.values().map(Hand::bytes).sum::<usize>()
     }
 }

@@ -1,6 +1,7 @@
 //! Routers alone, joined by wires that take no time.
 
 mod covers;
+mod holds;
 
 use std::collections::VecDeque;
 

@@ -4,6 +4,7 @@
 //! the slot's number. Nothing is acknowledged. Each key is told again from time to time, so a peer that has missed one
 //! soon reads on, and fetches what was in the parcels in between as it would lost ones.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,6 +12,7 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
 use super::DEALT_BYTES_MIN;
+use super::holds::{BatchKey, Citation, RecentHolds, cited_batch};
 use super::stencils::Stencilled;
 use crate::Map;
 use crate::tuning::PIECE_LIFETIME;
@@ -22,6 +24,8 @@ const IDS: HashDomain = HashDomain::new("switchyard 3 abridged");
 const SLOTS: usize = 2048;
 /// The submission has kept its key.
 const NO_SLOT: u16 = u16::MAX;
+/// Flipped in a record's slot if it ends with a [citation](super::holds). Since wire version 9.
+const CITES: u16 = 1 << 14;
 /// No parcel that names a slot is still under way when the slot goes to another key.
 const SLOT_LIFETIME: Duration = PIECE_LIFETIME.saturating_mul(4);
 
@@ -37,8 +41,21 @@ pub struct Abridged {
     records: Stencilled,
 }
 
+/// Why batches cannot be restored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Unread {
+    /// They cite holds of these batches.
+    Lacks(Vec<BatchKey>),
+    /// A key has been missed, or the author lies.
+    Otherwise,
+}
+
 fn hash_of_ids(batches: &[Batch]) -> Digest {
     IDS.hash_value(&Vec::from_iter(batches.iter().map(Batch::id)))
+}
+
+fn cites(slot: u16) -> bool {
+    slot == NO_SLOT ^ CITES || slot != NO_SLOT && slot & CITES != 0
 }
 
 struct Tenancy {
@@ -70,10 +87,16 @@ pub struct Abridger {
 impl Abridger {
     /// Few bytes keep all their keys. They would save little, and a quiet network's rare proposal should need no earlier one.
     pub fn abridge(&mut self, now: Time, batches: &[Batch]) -> Abridged {
+        self.abridge_citing(now, batches, &RecentHolds::default())
+    }
+
+    pub fn abridge_citing(&mut self, now: Time, batches: &[Batch], holds: &RecentHolds) -> Abridged {
         let batch_lengths = Vec::from_iter(batches.iter().map(|batch| batch.id().bytes));
         let has_slots = batch_lengths.iter().sum::<u32>() as usize >= DEALT_BYTES_MIN;
         let (mut told, mut slots, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let mut is_told = [false; SLOTS];
+        // The records that cite, end to end, and for each its place among all and its range.
+        let (mut citing, mut places) = (Vec::new(), Vec::new());
         for batch in batches {
             let mut rest = &batch.bytes()[..];
             for Glance { encoding, .. } in batch.glances() {
@@ -85,8 +108,15 @@ impl Abridger {
                 {
                     told.push((slot, key));
                 }
-                slots.push(slot.unwrap_or(NO_SLOT));
-                records.push(if slot.is_some() { keyless } else { encoding });
+                let record = if slot.is_some() { keyless } else { encoding };
+                let cited = holds.cite(now, record).filter(|_| has_slots);
+                if let Some((start, citation)) = cited {
+                    places.push((records.len(), citing.len()..citing.len() + start.len() + citation.len()));
+                    citing.extend_from_slice(start);
+                    citing.extend_from_slice(&citation);
+                }
+                slots.push(slot.unwrap_or(NO_SLOT) ^ cited.map_or(0, |_| CITES));
+                records.push(record);
                 rest = &rest[encoding.len()..];
             }
             if !rest.is_empty() {
@@ -94,6 +124,7 @@ impl Abridger {
                 records.push(rest);
             }
         }
+        places.into_iter().for_each(|(place, range)| records[place] = &citing[range]);
         Abridged { ids: hash_of_ids(batches), batch_lengths, slots, told, records: Stencilled::of(&records) }
     }
 
@@ -122,6 +153,31 @@ pub struct ToldKeys(Vec<Key>);
 impl ToldKeys {
     /// None if a key has been missed, or the author lies. The caller must have bounded the batches' lengths.
     pub(super) fn restore(&mut self, abridged: &Abridged) -> Option<Vec<Batch>> {
+        self.restore_citing(abridged, &RecentHolds::default()).ok()
+    }
+
+    pub(super) fn restore_citing(
+        &mut self,
+        abridged: &Abridged,
+        holds: &RecentHolds,
+    ) -> Result<Vec<Batch>, Unread> {
+        self.try_restoring(abridged, holds).ok_or_else(|| {
+            let (mut append_record, mut record) = (abridged.records.reader(), Vec::new());
+            // Restoring would have stopped once it had so many bytes.
+            let mut room = abridged.batch_lengths.iter().map(|&length| length as usize).sum::<usize>();
+            let citations = abridged.slots.iter().map_while(|&slot| {
+                record.clear();
+                append_record(&mut record)?;
+                room = room.checked_sub(record.len())?;
+                Some(record.last_chunk().copied().filter(|_| cites(slot)))
+            });
+            let lacking =
+                BTreeSet::from_iter(citations.flatten().map(cited_batch).filter(|key| !holds.has(key)));
+            if lacking.is_empty() { Unread::Otherwise } else { Unread::Lacks(Vec::from_iter(lacking)) }
+        })
+    }
+
+    fn try_restoring(&mut self, abridged: &Abridged, holds: &RecentHolds) -> Option<Vec<Batch>> {
         for &(slot, key) in &abridged.told {
             self.0.resize(SLOTS, Key::default());
             *self.0.get_mut(usize::from(slot))? = key;
@@ -131,11 +187,17 @@ impl ToldKeys {
             // A pool counts a batch by its length, so it must hold no more.
             let mut bytes = Vec::with_capacity(length as usize);
             while bytes.len() < length as usize {
-                let slot = *slots.next()?;
+                let (slot, is_citing) =
+                    slots.next().map(|&its| if cites(its) { (its ^ CITES, true) } else { (its, false) })?;
                 if slot != NO_SLOT {
                     bytes.extend_from_slice(self.0.get(usize::from(slot))?);
                 }
                 append_record(&mut bytes)?;
+                if is_citing {
+                    let line = holds.line(*bytes.last_chunk()?)?;
+                    bytes.truncate(bytes.len() - size_of::<Citation>());
+                    bytes.extend_from_slice(line);
+                }
             }
             Batch::new(bytes.into()).ok().filter(|batch| batch.id().bytes == length)
         };

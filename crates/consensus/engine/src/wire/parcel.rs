@@ -17,7 +17,8 @@ use super::abridging::Abridged;
 use super::packing::{EXPANSION_MAX, pack, unpack};
 use super::shape::{NOTE_BYTES_MAX, PARCEL_BYTES_MAX};
 use super::{
-    Abridger, BatchNumber, Message, PieceFrame, Shape, SignedMark, ToldKeys, WireNote, covers, erasure,
+    Abridger, BatchNumber, Message, PieceFrame, RecentHolds, Shape, SignedMark, ToldKeys, Unread, WireNote,
+    covers, erasure,
 };
 
 pub(super) const STRIPS: usize = 8;
@@ -312,6 +313,10 @@ impl Parcel {
 
     /// The bytes that are cut into pieces. Zeros pad them to a fixed part of the batches' length.
     pub fn contents(&self, now: Time, abridger: &mut Abridger) -> Vec<u8> {
+        self.contents_citing(now, abridger, &RecentHolds::default())
+    }
+
+    pub fn contents_citing(&self, now: Time, abridger: &mut Abridger, holds: &RecentHolds) -> Vec<u8> {
         let (front, batches) = match self {
             Self::Note(LadenNote { note, mark, batches }) => {
                 let mut note = note.clone();
@@ -321,7 +326,7 @@ impl Parcel {
             Self::Batch(batch, number) => (Front::Batch(*number), std::slice::from_ref(batch)),
         };
         let mut contents = Vec::new();
-        pack(&encode(&(front, abridger.abridge(now, batches))), &mut contents)
+        pack(&encode(&(front, abridger.abridge_citing(now, batches, holds))), &mut contents)
             .expect("a vector takes any bytes");
         let batch_bytes: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
         contents.resize(contents.len().max(batch_bytes.div_ceil(EXPANSION_MAX)), 0);
@@ -329,12 +334,11 @@ impl Parcel {
     }
 
     /// `frame` gives each piece's or cover's frame, if it has come. If those were checked, an error is the author's fault.
-    /// There is no parcel if it needs a key that has not been told.
     pub fn rebuild<'a>(
         shape: Shape,
         frame: impl Fn(usize) -> Option<&'a [u8]>,
-        keys: &mut ToldKeys,
-    ) -> io::Result<Option<Self>> {
+        (keys, holds): (&mut ToldKeys, &RecentHolds),
+    ) -> io::Result<Result<Self, Unread>> {
         let data = |index: usize| frame(index).map(|its| &its[its.len() - shape.data_bytes..]);
         let contents = erasure::decode(shape, data).map_err(io::Error::other)?;
         let cover = shape.covers().into_iter().flatten().find_map(&frame).and_then(PieceFrame::read);
@@ -351,7 +355,17 @@ impl Parcel {
         if batch_bytes > shape.unpacked_bytes_max() as u64 {
             return Err(io::Error::other("it unpacks to too many bytes"));
         }
-        keys.restore(&abridged).map(|batches| front.around(batches)).transpose()
+        match keys.restore_citing(&abridged, holds) {
+            Ok(batches) => front.around(batches).map(Ok),
+            Err(unread) => Ok(Err(unread)),
+        }
+    }
+
+    pub fn batches(&self) -> &[Batch] {
+        match self {
+            Self::Note(laden) => &laden.batches,
+            Self::Batch(batch, _) => std::slice::from_ref(batch),
+        }
     }
 
     /// The same, as its author would send it directly. The batches come first.

@@ -139,7 +139,7 @@ fn contents_that_the_covers_do_not_name_are_refused() {
         let frame = |index| {
             if index == shape.pieces { Some(&cover[..]) } else { pieces.get(index).map(Vec::as_slice) }
         };
-        Parcel::rebuild(shape, frame, &mut Default::default()).is_ok()
+        Parcel::rebuild(shape, frame, (&mut Default::default(), &Default::default())).is_ok()
     };
     assert_eq!([0, 1].map(&mut rebuilds), [true, false]);
 }

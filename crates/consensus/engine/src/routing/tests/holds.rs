@@ -1,0 +1,187 @@
+//! Parcels that cite holds, and what the night's submissions take in them.
+
+use switchyard_crypto::HashDomain;
+
+use super::*;
+use crate::budget::{HOLDS_BYTES_MAX, STRAY_HOLDS_BYTES_MAX};
+use crate::wire::{RecentHolds, Source};
+
+const PAYEES_ORIGIN: ValidatorId = ValidatorId(4);
+/// A busy origin's batch has so many of each kind at the night's load.
+const EACH: u64 = 128;
+
+/// As in the night, all that is free is random: 1,000 keys, 300 million accounts, a tag and a digest.
+fn submission(number: u64, change: impl FnOnce(&mut Line)) -> Submission {
+    let mut noise = [0; 160];
+    HashDomain::new("noise").expand(&number.to_le_bytes(), &mut noise);
+    let (signature, tag, digest, id, [from, to, amount, key]): (_, _, _, _, [u32; 4]) =
+        borsh::BorshDeserialize::deserialize(&mut &noise[..]).unwrap();
+    let [from, to] = [from, to].map(|account| AccountId(account % 300_000_000));
+    let transfer = Transfer { from, to, amount: u64::from(amount % 50_000), reference: String::new() };
+    let mut line = Line {
+        transfer,
+        detail: LineDetail { tag: Some(tag), digest: Some(digest), ..LineDetail::default() },
+    };
+    change(&mut line);
+    let terms = Terms { generation: Some(GenerationMark([1; 8])), ..Terms::VERSION_2 };
+    let id = SubmissionId::new(Timestamp(number % (1 << 32) * 75), &id);
+    let content = Content { id, terms, name: None, action: Action::Lines(vec![line]) };
+    Submission { key: PublicKey(HashDomain::new("noise").hash_value(&(key % 1_000)).0), signature, content }
+}
+
+fn hold(number: u64) -> Submission {
+    submission(number | 1 << 32, |line| {
+        line.detail.operation = Operation::Hold { until: Timestamp(number * 75) }
+    })
+}
+
+fn acceptance(number: u64) -> Submission {
+    let Content { id, terms, action: Action::Lines(lines), .. } = hold(number).content else {
+        unreachable!()
+    };
+    submission(number | 2 << 32, |line| {
+        let hold = hold_id(terms.generation.unwrap(), lines[0].transfer.from, id, 0);
+        *line = lines[0].clone();
+        line.detail.operation = Operation::Accept { hold, held: line.transfer.amount };
+    })
+}
+
+/// Payments, holds, and the acceptances of the batch before.
+fn batch(turn: u64) -> Batch {
+    let three = |number| [submission(number, |_| {}), hold(number), acceptance(number - EACH)];
+    Batch::of(&Vec::from_iter((turn * EACH..(turn + 1) * EACH).flat_map(three))).unwrap()
+}
+
+impl Network {
+    fn with_busy_origins() -> Self {
+        let mut network = Self::new();
+        network
+            .routers
+            .iter_mut()
+            .for_each(|router| router.busy = [ORIGIN, PAYEES_ORIGIN].into_iter().collect());
+        network
+    }
+
+    /// Returns who has read it, and its length in a parcel.
+    fn deal_turn(&mut self, turn: u64) -> (usize, usize) {
+        let origin = [PAYEES_ORIGIN, ORIGIN][turn as usize % 2];
+        let (mut outbox, epoch, router) =
+            (Outbox::default(), self.epoch(), &mut self.routers[origin.index()]);
+        assert!(router.prepare_batch(self.now, epoch, &mut outbox));
+        router.deal(self.now, Parcel::Batch(batch(turn), BatchNumber(turn)));
+        let (readers, router) = (self.carry(origin, outbox).len(), &self.routers[origin.index()]);
+        (readers, router.hands[&origin].parcel(router.dealt).unwrap().shape.parcel_bytes)
+    }
+
+    fn commit_turn(&mut self, turn: u64) {
+        let proposal = Proposal::new(ProposalContent {
+            parent: Digest::ZERO,
+            sequence: Sequence(turn),
+            round: Round(0),
+            proposer: LEADER,
+            time: Timestamp(0),
+            memo: Vec::new(),
+            batches: vec![BatchRef {
+                id: batch(turn).id(),
+                source: [PAYEES_ORIGIN, ORIGIN][turn as usize % 2],
+            }],
+        });
+        self.routers.iter_mut().for_each(|router| router.note_commit(&proposal));
+    }
+
+    /// The origins have told their keys, and the holds of the last turn have committed.
+    fn warm_up(&mut self) -> u64 {
+        for turn in 1..=40 {
+            self.now = self.now + ms(if turn == 30 { 500 } else { 10 });
+            assert_eq!(self.deal_turn(turn).0, VALIDATORS - 1);
+            self.commit_turn(turn);
+        }
+        41
+    }
+}
+
+#[test]
+fn a_submission_of_the_night_takes_under_125_bytes_in_a_parcel_and_under_145_in_pieces() {
+    let mut network = Network::with_busy_origins();
+    let turn = network.warm_up();
+    network.sent_bytes.fill(0);
+    let (_, bytes) = network.deal_turn(turn);
+    let [each, received] = [bytes, network.sent_bytes.iter().sum::<usize>() / (VALIDATORS - 1)]
+        .map(|bytes| bytes as f64 / (3 * EACH) as f64);
+    assert!(each < 125.0 && received < 145.0, "{each} and {received}");
+    assert!(
+        std::env::var("SHOW").is_err(),
+        "{each} and {received} {} {}",
+        network.deal_turn(turn + 1).1,
+        batch(1).bytes().len()
+    );
+}
+
+#[test]
+fn holds_are_cited_only_once_they_have_committed_and_while_no_peer_speaks_wire_version_8() {
+    let mut network = Network::with_busy_origins();
+    let turn = network.warm_up();
+    let (cited, uncommitted) = (network.deal_turn(turn).1, network.deal_turn(turn + 1).1);
+    network.commit_turn(turn + 1);
+    network.routers.iter_mut().for_each(|router| router.company.is_dated = true);
+    let dated = network.deal_turn(turn + 2).1;
+    assert!(uncommitted.min(dated) > cited + EACH as usize * 75, "{cited} {uncommitted} {dated}");
+}
+
+#[test]
+fn a_validator_that_has_missed_a_batch_reads_all_that_followed_once_it_has_fetched_that_one() {
+    let mut network = Network::with_busy_origins();
+    let missed = network.warm_up();
+    let absent = Router::new(ValidatorId(0), Committee::new(VALIDATORS), 1);
+    let present = std::mem::replace(&mut network.routers[0], absent);
+    network.deal_turn(missed);
+    network.routers[0] = present;
+    for turn in missed..missed + 3 {
+        network.commit_turn(turn);
+        network.deal_turn(turn + 1);
+    }
+    let (router, mut read) = (&mut network.routers[0], Vec::new());
+    assert!(router.hands[&ORIGIN].awaits_holds());
+    router.note_fetched(&batch(missed));
+    while let Some(job) = router.next_job(network.now, || (*network.epochs.network(), key_of(ValidatorId(0))))
+    {
+        read.extend(router.take_coded(network.now, job.finish(), &mut Outbox::default()));
+    }
+    let read = read.into_iter().map(|taken| taken.unwrap().1.batches()[0].id());
+    assert!(read.eq((missed + 1..=missed + 3).map(|turn| batch(turn).id())));
+}
+
+#[test]
+fn holds_stay_within_their_room_and_strays_push_out_no_others() {
+    let mut holds = RecentHolds::default();
+    let is_kept = |holds: &RecentHolds, turn| holds.has(batch(turn).id().digest.0.first_chunk().unwrap());
+    holds.add(Time(0), &batch(1), Source::Stream);
+    (2..60).for_each(|turn| holds.add(Time(0), &batch(turn), Source::Stray));
+    assert!(is_kept(&holds, 1) && !is_kept(&holds, 2));
+    (60..460).for_each(|turn| holds.add(Time(0), &batch(turn), Source::Stream));
+    assert!(!is_kept(&holds, 1) && holds.bytes() <= HOLDS_BYTES_MAX + STRAY_HOLDS_BYTES_MAX);
+    holds.forget_old(Time(0) + ms(6_000));
+    assert_eq!(holds.bytes(), 0);
+}
+
+#[test]
+fn a_damaged_parcel_that_cites_gives_no_other_batch() {
+    let (mut holds, shape) = (RecentHolds::default(), |contents: &[u8]| Shape::of(contents.len()).unwrap());
+    holds.add(Time(0), &batch(1), Source::Stream);
+    holds.note_commit(batch(1).id());
+    let accepting = Batch::of(&Vec::from_iter((EACH..EACH + 70).map(acceptance))).unwrap();
+    let (network, parcel) = (Network::new(), Parcel::Batch(accepting, BatchNumber(1)));
+    let whole = parcel.contents_citing(Time(0), &mut Default::default(), &holds);
+    assert!(whole.len() < parcel.bytes() / 2);
+    for place in (0..whole.len()).step_by(7).chain([whole.len()]) {
+        let mut damaged = whole.clone();
+        damaged.get_mut(place).into_iter().for_each(|byte| *byte ^= 1 << (place % 8));
+        let (shape, frames) = (shape(&damaged), network.cut(1, damaged));
+        let read = Parcel::rebuild(shape, |index| Some(&frames[index]), (&mut Default::default(), &holds));
+        assert!(
+            read.ok()
+                .and_then(Result::ok)
+                .map_or(place < whole.len(), |its| its.batches() == parcel.batches())
+        );
+    }
+}
