@@ -19,6 +19,8 @@ pub struct Coding {
     /// What the holds took when they were last here.
     pub holds_bytes: usize,
     news: News,
+    /// The serial of the newest parcel that has left.
+    pub sent: u64,
     /// This validator's parcels that wait for the next job, and whether each is to have tiers.
     pub deals: Vec<(Deal, bool)>,
     /// What the job that is out may hold of others' parcels.
@@ -31,6 +33,7 @@ impl Default for Coding {
             tables: Some(Default::default()),
             holds_bytes: 0,
             news: News::default(),
+            sent: 0,
             deals: Vec::new(),
             bytes: 0,
         }
@@ -121,6 +124,7 @@ impl Router {
             let shape = Piece::shape_in(&deal.pieces[0]).expect("it has been cut");
             let hand = self.hands.get_mut(&self.me).expect("preparing made a plan");
             hand.keep_own(now, deal.label, (shape, !matches!(deal.route, Route::Circles(_))), &deal.pieces);
+            self.coding.sent = deal.label.serial;
             outbox.push(Output::Deal(deal.into()));
         }
         let mut taken = Vec::new();

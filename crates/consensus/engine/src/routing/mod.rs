@@ -513,7 +513,8 @@ impl Router {
 
     /// Fills in the router's part of this validator's heartbeat to `peer`.
     pub fn report(&self, peer: ValidatorId, heartbeat: &mut Heartbeat) {
-        (heartbeat.dealt, heartbeat.blamed) = (self.dealt, self.blamed_before(peer));
+        // Everybody would ask for a parcel that still waits to be cut.
+        (heartbeat.dealt, heartbeat.blamed) = (self.coding.sent, self.blamed_before(peer));
         // A validator is not its own relay, so naming itself can mean something else.
         heartbeat.blamed.remove(self.me);
         if !self.company.is_dated && self.hands.get(&peer).is_some_and(|hand| hand.wants_flat()) {

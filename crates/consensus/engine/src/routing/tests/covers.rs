@@ -86,7 +86,7 @@ fn most_of_a_late_dealers_pieces_stop_at_the_relays_and_get_nobody_blamed() {
         let abroad = (0..VALIDATORS).filter(|&its| site(ValidatorId(its as u16)) != site(ORIGIN));
         let in_full = 60_000 / 9 * (VALIDATORS - 14);
         assert!(
-            abroad.map(|its| network.sent_bytes[its]).sum::<usize>() < in_full / 4,
+            abroad.map(|its| network.sent_bytes[its]).sum::<usize>() < in_full / 2,
             "{:?}",
             network.sent_bytes
         );

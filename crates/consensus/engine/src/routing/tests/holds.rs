@@ -101,20 +101,14 @@ impl Network {
 }
 
 #[test]
-fn a_submission_of_the_night_takes_under_125_bytes_in_a_parcel_and_under_145_in_pieces() {
+fn a_submission_of_the_night_takes_under_120_bytes_in_a_parcel_and_under_136_in_pieces() {
     let mut network = Network::with_busy_origins();
     let turn = network.warm_up();
     network.sent_bytes.fill(0);
     let (_, bytes) = network.deal_turn(turn);
     let [each, received] = [bytes, network.sent_bytes.iter().sum::<usize>() / (VALIDATORS - 1)]
         .map(|bytes| bytes as f64 / (3 * EACH) as f64);
-    assert!(each < 125.0 && received < 145.0, "{each} and {received}");
-    assert!(
-        std::env::var("SHOW").is_err(),
-        "{each} and {received} {} {}",
-        network.deal_turn(turn + 1).1,
-        batch(1).bytes().len()
-    );
+    assert!(each < 120.0 && received < 136.0, "{each} and {received}");
 }
 
 #[test]
