@@ -143,20 +143,6 @@ impl Router {
         }
         if self.flat.sight(now, FLAT_FIRST, FLAT_MAX) {
             tracing::info!(span = ?self.flat.remaining(now), wanted_by = self.wanting_flat.len(), "dealing flat");
-            eprintln!(
-                "FLAT {:?} me {} leader {:?} span {:?} wanted {} q {:?} dealers {:?}",
-                now,
-                self.me,
-                self.leader,
-                self.flat.remaining(now),
-                self.wanting_flat.len(),
-                self.company.queueing,
-                self.own_plan().and_then(|p| p.circles.first()).map(|c| c
-                    .relays
-                    .iter()
-                    .map(|r| r.0)
-                    .collect::<Vec<_>>())
-            ); // TEMP
         }
     }
 
