@@ -94,6 +94,39 @@ fn a_small_batch_is_checked_and_proposed_before_a_backlog() {
     assert_eq!(mempool.select(Set::default(), 0, None), [&[small], &backlog[..]].concat());
 }
 
+/// How many batches each job takes that is due at once, if so many of 64 KiB wait, of which a proposal awaits the first `pinned`.
+fn jobs(is_awaited: bool, waiting: u16, pinned: u16) -> Vec<usize> {
+    let (mut mempool, now) = (mempool(), Time(0));
+    mempool.checker = checker::Checker::new(usize::MAX);
+    mempool.checker.rhythm = checker::Rhythm { spacing: TICK, is_awaited };
+    for (number, batch) in (0..waiting).map(|number| (number, batch(number, 64 << 10))) {
+        if number < pinned {
+            mempool.pool.pin(batch.id());
+        }
+        assert!(mempool.add(now, batch, ORIGIN, Some(ORIGIN)) == Arrival::New);
+    }
+    if pinned > 0 {
+        mempool.checker.hurry();
+    }
+    let next = || {
+        mempool.checker.due().filter(|due| *due <= now)?;
+        let Output::Check { batches, .. } = mempool.checker.start(now, &mempool.pool) else { panic!() };
+        Some(batches.len())
+    };
+    std::iter::from_fn(next).collect()
+}
+
+#[test]
+fn jobs_that_others_await_are_short_unless_there_is_a_backlog() {
+    assert_eq!(jobs(true, 5, 0), [2, 2]);
+    assert_eq!(jobs(true, 40, 40)[..3], [8, 8, 6]);
+}
+
+#[test]
+fn other_jobs_fill_up_but_a_proposal_waits_only_for_its_own_batches() {
+    assert_eq!([jobs(false, 7, 0), jobs(false, 9, 0), jobs(false, 7, 3)], [vec![], vec![8], vec![3]]);
+}
+
 #[test]
 fn a_stream_of_small_batches_cannot_keep_a_large_one_out() {
     let mut mempool = mempool();
@@ -492,4 +525,22 @@ fn a_heavy_load_excuses_a_leader_for_late_batches_only_towards_origins_that_send
         })
     };
     assert_eq!([2_000, 100_000].map(neglected_after), [Some(ms(1450)), None]);
+}
+
+#[test]
+fn each_change_of_view_under_load_doubles_the_next_leaders_time_until_they_have_stopped() {
+    let missed_after = |changes: u16, quiet: Duration| {
+        let mut deadline = Deadline::new(committee());
+        deadline.observe_leader(Time(0), LIAR, Round(0));
+        deadline.observe_leader(Time(0), OTHER, Round(1));
+        (0..changes).for_each(|_| deadline.note_change_under_load(Time(0)));
+        deadline.excuse(Time(0) + quiet);
+        time_until(|now| deadline.check(now + quiet, TRIP, Excuse::Pause, own_since(Time(0))).own).unwrap()
+    };
+    let usual = missed_after(0, ms(0));
+    for (changes, factor) in [(1, 2), (2, 4), (3, 8), (9, 8)] {
+        let patience = missed_after(changes, ms(0));
+        assert!(patience > (usual - 2 * TICK) * factor && patience <= usual * factor, "{patience:?}");
+    }
+    assert_eq!(missed_after(3, ms(10_000)), usual);
 }
