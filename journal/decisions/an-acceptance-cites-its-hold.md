@@ -24,7 +24,7 @@ The rest cannot be left out. Half of each signature could be aggregated away, bu
 | The same author's earlier parcels | Not built. It is the simplest, and suits `bench`, whose payees are mostly the payer's own member's. Real payees are at other banks. |
 | The proposals that a validator has checked | Not built. A machine whose checks lag by a tenth of a second could read no parcel, and would fetch everything. Those are the machines that must cost nothing. |
 | Any parcel that the author has seen | Not built. A liar could deal a hold to one busy origin alone, and have it accepted there. Nobody else could read that origin's batch. |
-| **Validators keep the holds of the parcels that they rebuild and the batches that they fetch, and an author cites only those that have committed** | Kept. A parcel depends only on the same stream's past, and only on what everybody must get anyway. |
+| **Validators keep the holds of the parcels that they rebuild, and of any other batch that they fetch or commit, and an author cites only those that have committed** | Kept. A parcel depends only on the same stream's past, and only on what everybody must get anyway. |
 
 A validator that has missed one parcel cannot read those that cite it, nor those that cite them. So an unread parcel waits, and is rebuilt once more when the batches that it lacks have come.
 It gets only one more try, or a liar could have it rebuilt for ever.

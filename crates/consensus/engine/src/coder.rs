@@ -38,8 +38,10 @@ pub(crate) struct News {
     /// The leader and the busy origins.
     pub streams: ValidatorSet,
     pub fetched: Vec<Batch>,
-    pub fetched_bytes: usize,
-    pub committed: Vec<BatchId>,
+    pub committed: Vec<Batch>,
+    pub bytes: usize,
+    /// This validator deals, and so needs to know which holds it may cite.
+    pub is_author: bool,
 }
 
 pub(crate) struct Tables {
@@ -57,14 +59,20 @@ impl CodeJob {
     pub(crate) fn is_light(&self) -> bool {
         let own = self.deals.iter().map(|(deal, _)| deal.parcel.bytes());
         own.chain(self.parcels.iter().map(|(_, frames)| frames.shape.parcel_bytes)).sum::<usize>()
-            + self.news.fetched_bytes
+            + self.news.fetched.iter().map(|batch| batch.bytes().len()).sum::<usize>()
             <= LIGHT_BYTES_MAX
     }
 
     pub(crate) fn finish(self) -> Coded {
         let Self { now, signer: (network, key), mut tables, news, deals, parcels } = self;
-        news.fetched.iter().for_each(|batch| tables.holds.add(now, batch, Source::Fetched));
-        news.committed.iter().for_each(|&batch| tables.holds.note_commit(batch));
+        news.fetched
+            .iter()
+            .chain(&news.committed)
+            .for_each(|batch| tables.holds.add(now, batch, Source::Other));
+        news.committed
+            .iter()
+            .filter(|_| news.is_author)
+            .for_each(|batch| tables.holds.note_commit(batch.id()));
         let keep_holds = |holds: &mut RecentHolds, author, parcel: &Parcel| {
             let source = if news.streams.contains(author) { Source::Stream } else { Source::Stray };
             parcel.batches().iter().for_each(|batch| holds.add(now, batch, source));

@@ -101,7 +101,7 @@ impl Opener {
         parcel
             .iter()
             .flat_map(Parcel::batches)
-            .for_each(|batch| self.holds.add(Time(0), batch, Source::Fetched));
+            .for_each(|batch| self.holds.add(Time(0), batch, Source::Other));
         Some((watched, parcel.iter().flat_map(|parcel| parcel.messages(label.epoch)).collect()))
     }
 }

@@ -192,6 +192,7 @@ impl Core {
         commit.steps.iter().for_each(|step| self.commit_batches(step, before));
         for step in &commit.steps {
             self.router.note_commit(&step.proposal);
+            self.router.note_committed(&step.batches);
             self.recovery.look_for_refused_rejoin(step);
             self.epoch.last_proposer = Some(step.proposal.proposer);
         }

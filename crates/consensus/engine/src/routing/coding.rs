@@ -8,16 +8,14 @@ use crate::voting::outbox::Outbox;
 use crate::wire::{Abridger, Label, Parcel, Piece, RecentHolds, Unread};
 use crate::{Deal, Output, Route};
 
-/// A job takes no further parcel to rebuild once those that it has may come to so much.
+/// A job takes no further parcel to rebuild once those that it has may come to so much. The same goes for its news.
 const JOB_BYTES_MAX: usize = 2 << 20;
-/// The table of holds is told of no more fetched or committed batches than this with one job.
-const NEWS_MAX: usize = 8192;
 
 pub struct Coding {
     /// None while a job is out.
     tables: Option<(Abridger, RecentHolds)>,
     /// What the holds took when they were last here.
-    pub holds_bytes: usize,
+    holds_bytes: usize,
     news: News,
     /// The serial of the newest parcel that has left.
     pub sent: u64,
@@ -40,25 +38,44 @@ impl Default for Coding {
     }
 }
 
+impl Coding {
+    /// With the tables and the news for them.
+    pub fn all_bytes(&self) -> usize {
+        self.bytes + self.holds_bytes + self.news.bytes
+    }
+}
+
 impl Router {
     /// The batch was missed, and parcels may wait for its holds.
     pub fn note_fetched(&mut self, batch: &Batch) {
-        let news = &mut self.coding.news;
-        if !self.hands.is_empty() && news.fetched_bytes < JOB_BYTES_MAX && news.fetched.len() < NEWS_MAX {
-            news.fetched_bytes += batch.bytes().len();
-            news.fetched.push(batch.clone());
+        if self.affords_news(batch) {
+            self.coding.news.fetched.push(batch.clone());
         }
     }
 
-    /// Only an author that deals needs to know which holds have committed.
-    pub(super) fn note_citable(&mut self, proposal: &Proposal) {
-        let committed = &mut self.coding.news.committed;
-        if self.hands.get(&self.me).is_some_and(|hand| hand.has_parcels()) && committed.len() < NEWS_MAX {
-            committed.extend(proposal.batches.iter().map(|batch| batch.id));
+    /// Their holds may now be cited. So they are kept however they came, or a liar could deal them to one author alone.
+    pub fn note_committed(&mut self, batches: &[Batch]) {
+        for batch in batches {
+            if self.affords_news(batch) {
+                self.coding.news.committed.push(batch.clone());
+            }
         }
+    }
+
+    fn has_parcels(&self) -> bool {
+        self.hands.values().any(|hand| hand.has_parcels())
+    }
+
+    fn affords_news(&mut self, batch: &Batch) -> bool {
+        let affords = self.coding.news.bytes < JOB_BYTES_MAX && self.has_parcels();
+        self.coding.news.bytes += usize::from(affords) * (batch.bytes().len() + size_of::<Batch>());
+        affords
     }
 
     pub(super) fn forget_old_holds(&mut self, now: Time) {
+        if !self.has_parcels() {
+            self.coding.news = News::default();
+        }
         if let Some((_, holds)) = &mut self.coding.tables {
             holds.forget_old(now);
             self.coding.holds_bytes = holds.bytes();
@@ -77,10 +94,10 @@ impl Router {
         let (abridger, holds) = self.coding.tables.take_if(|_| has_work)?;
         let mut tables = Tables { abridger, holds, told: Default::default() };
         let news = News {
+            is_author: self.hands.get(&self.me).is_some_and(|hand| hand.has_parcels()),
             streams: self.busy.iter().chain(self.leader).collect(),
             ..std::mem::take(&mut self.coding.news)
         };
-        self.coding.bytes = news.fetched_bytes;
         let mut parcels = Vec::new();
         while self.coding.bytes < JOB_BYTES_MAX
             && let Some(hand) =
@@ -94,6 +111,7 @@ impl Router {
             self.coding.bytes += frames.room_bytes() + frames.shape.batch_bytes_max() + keys.bytes();
             parcels.push((label, frames));
         }
+        self.coding.bytes += news.bytes;
         self.make_room();
         Some(CodeJob {
             now,

@@ -345,7 +345,7 @@ impl Router {
 
     /// Of the authors that do not lead, whoever holds the most makes room.
     fn make_room(&mut self) {
-        let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.bytes + self.coding.holds_bytes);
+        let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.all_bytes());
         while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > room {
             let rank = |hand: &&mut Hand| {
                 let bytes = hand.sheddable_bytes();
@@ -503,7 +503,6 @@ impl Router {
     }
 
     pub fn note_commit(&mut self, proposal: &Proposal) {
-        self.note_citable(proposal);
         let leaders = self.leader.map(|leader| (leader, proposal.batch_bytes() + proposal_bytes(proposal)));
         let origins = proposal.batches.iter().map(|batch| (batch.source, batch.id.bytes as usize));
         for (author, bytes) in origins.filter(|(origin, _)| self.leader != Some(*origin)).chain(leaders) {
@@ -568,9 +567,6 @@ impl Router {
     }
 
     pub fn bytes(&self) -> usize {
-        self.early.bytes()
-            + self.coding.bytes
-            + self.coding.holds_bytes
-            + self.hands.values().map(Hand::bytes).sum::<usize>()
+        self.early.bytes() + self.coding.all_bytes() + self.hands.values().map(Hand::bytes).sum::<usize>()
     }
 }

@@ -152,6 +152,7 @@ pub struct ToldKeys(Vec<Key>);
 
 impl ToldKeys {
     /// None if a key has been missed, or the author lies. The caller must have bounded the batches' lengths.
+    #[cfg(test)]
     pub(super) fn restore(&mut self, abridged: &Abridged) -> Option<Vec<Batch>> {
         self.restore_citing(abridged, &RecentHolds::default()).ok()
     }

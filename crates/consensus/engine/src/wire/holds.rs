@@ -37,7 +37,8 @@ const ACCEPT: u8 = 2;
 pub enum Source {
     /// In a parcel of the leader's or a busy origin's, of which everybody keeps the holds.
     Stream,
-    Fetched,
+    /// It has been fetched, or has committed.
+    Other,
     /// From another author, which may be about to count as one of those. Liars can push out only such holds.
     Stray,
 }

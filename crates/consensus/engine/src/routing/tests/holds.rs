@@ -73,7 +73,7 @@ impl Network {
         (readers, router.hands[&origin].parcel(router.dealt).unwrap().shape.parcel_bytes)
     }
 
-    fn commit_turn(&mut self, turn: u64) {
+    fn commit_turn(&mut self, turn: u64, laggards: &[ValidatorId]) {
         let proposal = Proposal::new(ProposalContent {
             parent: Digest::ZERO,
             sequence: Sequence(turn),
@@ -87,6 +87,9 @@ impl Network {
             }],
         });
         self.routers.iter_mut().for_each(|router| router.note_commit(&proposal));
+        let batches = [batch(turn)];
+        let present = self.routers.iter_mut().filter(|router| !laggards.contains(&router.me));
+        present.for_each(|router| router.note_committed(&batches));
     }
 
     /// The origins have told their keys, and the holds of the last turn have committed.
@@ -94,7 +97,7 @@ impl Network {
         for turn in 1..=40 {
             self.now = self.now + ms(if turn == 30 { 500 } else { 10 });
             assert_eq!(self.deal_turn(turn).0, VALIDATORS - 1);
-            self.commit_turn(turn);
+            self.commit_turn(turn, &[]);
         }
         41
     }
@@ -116,7 +119,7 @@ fn holds_are_cited_only_once_they_have_committed_and_while_no_peer_speaks_wire_v
     let mut network = Network::with_busy_origins();
     let turn = network.warm_up();
     let (cited, uncommitted) = (network.deal_turn(turn).1, network.deal_turn(turn + 1).1);
-    network.commit_turn(turn + 1);
+    network.commit_turn(turn + 1, &[]);
     network.routers.iter_mut().for_each(|router| router.company.is_dated = true);
     let dated = network.deal_turn(turn + 2).1;
     assert!(uncommitted.min(dated) > cited + EACH as usize * 75, "{cited} {uncommitted} {dated}");
@@ -131,7 +134,7 @@ fn a_validator_that_has_missed_a_batch_reads_all_that_followed_once_it_has_fetch
     network.deal_turn(missed);
     network.routers[0] = present;
     for turn in missed..missed + 3 {
-        network.commit_turn(turn);
+        network.commit_turn(turn, &[ValidatorId(0)]);
         network.deal_turn(turn + 1);
     }
     let (router, mut read) = (&mut network.routers[0], Vec::new());
@@ -143,6 +146,23 @@ fn a_validator_that_has_missed_a_batch_reads_all_that_followed_once_it_has_fetch
     }
     let read = read.into_iter().map(|taken| taken.unwrap().1.batches()[0].id());
     assert!(read.eq((missed + 1..=missed + 3).map(|turn| batch(turn).id())));
+}
+
+#[test]
+fn a_batch_that_a_busy_liar_deals_to_one_origin_alone_keeps_nobody_from_reading_that_origins() {
+    let mut network = Network::with_busy_origins();
+    let turn = network.warm_up();
+    let others = (0..VALIDATORS as u16).map(ValidatorId).filter(|its| ![ORIGIN, PAYEES_ORIGIN].contains(its));
+    let (mut outbox, liar) = (Outbox::default(), &mut network.routers[ORIGIN.index()]);
+    liar.deal(network.now, Parcel::Batch(batch(turn), BatchNumber(turn)));
+    code(liar, network.now, &network.epochs, &mut outbox).unwrap();
+    let origin = &mut network.routers[PAYEES_ORIGIN.index()];
+    for (_, frame) in sends(ORIGIN, outbox) {
+        take(origin, network.now, (ORIGIN, &frame), &network.epochs, &mut Outbox::default()).unwrap();
+    }
+    network.commit_turn(turn, &[]);
+    let (readers, bytes) = network.deal_turn(turn + 1);
+    assert!(readers == others.count() + 1 && bytes < 120 * 3 * EACH as usize, "{readers} {bytes}");
 }
 
 #[test]
