@@ -260,3 +260,78 @@ fn dealt_batches_that_everybody_has_missed_are_sent_again_once_later_ones_commit
         }
     });
 }
+
+/// Each origin places so many holds in a turn, and the next one accepts `amount` of each that has committed.
+fn hold_and_accept(
+    cluster: &mut Cluster,
+    origins: &[(MachineId, usize)],
+    (turns, amount): (usize, u64),
+    open: &mut Vec<(MachineId, Submission)>,
+) {
+    let send = |cluster: &mut Cluster, origin, line: Line| {
+        let key = cluster.account_key(line.as_ref().actor()).clone();
+        let submission = cluster.sign(&key, Action::Lines(vec![line]));
+        cluster.submit(origin, &submission);
+        submission
+    };
+    for _ in 0..turns {
+        for (payee, hold) in
+            Vec::from_iter(open.extract_if(.., |(payee, hold)| cluster.has_committed(*payee, hold)))
+        {
+            let Content { id, terms, action: Action::Lines(mut lines), .. } = hold.content else { continue };
+            let hold = hold_id(terms.generation.unwrap(), lines[0].transfer.from, id, 0);
+            (lines[0].detail.operation, lines[0].transfer.amount) =
+                (Operation::Accept { hold, held: 2 }, amount);
+            send(cluster, payee, lines.remove(0));
+        }
+        for (&(origin, count), &(payee, _)) in origins.iter().zip(origins.iter().cycle().skip(1)) {
+            for _ in 0..count {
+                let (accounts, until) = (
+                    cluster.dice.sample((0..ACCOUNTS).map(AccountId), 2),
+                    cluster.true_wall_clock() + seconds(20),
+                );
+                let transfer =
+                    Transfer { from: accounts[0], to: accounts[1], amount: 2, reference: String::new() };
+                let mut line = Line::new(Operation::Hold { until }, transfer);
+                (line.detail.tag, line.detail.digest) =
+                    (Some(cluster.dice.bytes()), Some(Digest(cluster.dice.bytes())));
+                open.push((payee, send(cluster, origin, line)));
+            }
+        }
+        cluster.run_for(millis(50));
+    }
+}
+
+/// One of them has a member of its own, whose batches it never fetches.
+#[test]
+fn acceptances_cite_their_holds_and_validators_that_miss_some_parcels_soon_read_on() {
+    let map = Some(Map::new(vec![vec![1, 20, 70], vec![20, 1, 60], vec![70, 60, 1]]));
+    run(Setup { seed: seed(), map, segment_bytes: 16 << 20, ..lean("pbft", VALIDATORS) }, |cluster| {
+        let everyone = cluster.everyone();
+        cluster.serve(&everyone, seconds(3), SOON);
+        let ([one, other], open) = (far_origins(cluster), &mut Vec::new());
+        let (origins, deaf) = ([(one, 200), (other, 200), (one + SITES, 60)], [one + SITES, other + SITES]);
+        let mut relayed = |cluster: &mut Cluster, load| {
+            let before = cluster.overheard.pieces_relayed;
+            hold_and_accept(cluster, &origins, load, open);
+            cluster.overheard.pieces_relayed - before
+        };
+        relayed(cluster, (14, 1));
+        let [in_part, in_full] = [1, 2].map(|amount| relayed(cluster, (8, amount)));
+        assert!(in_full * 10 < in_part * 9 && fetched(cluster, &everyone) == 0, "{in_full} of {in_part}");
+
+        let rule = cluster
+            .impose(Rule::one_way(&cluster.others(&deaf), &deaf, Effect::Lose).only(&[Topic::Proposal]));
+        relayed(cluster, (6, 2));
+        cluster.lift(rule);
+        relayed(cluster, (16, 2));
+        let at_first = fetched(cluster, &everyone);
+        relayed(cluster, (10, 2));
+        assert!(
+            at_first > 0 && fetched(cluster, &everyone) == at_first,
+            "{at_first}, then {}",
+            fetched(cluster, &everyone)
+        );
+        assert!(deaf.iter().all(|&its| cluster.height(its).unwrap().0 + 20 > cluster.newest().height.0));
+    });
+}
