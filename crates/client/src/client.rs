@@ -96,6 +96,8 @@ pub(crate) struct Shared {
     pub balances: BalanceReads,
     pub statuses: StatusReads,
     pub names: NameReads,
+    /// See [`Client::opened`].
+    pub opened: Mutex<Option<(Generation, crate::institution::Opened)>>,
     pub names_for_payments: NameReads,
     pub made: tokio::time::Instant,
     pub unsent: Unsent,
@@ -160,6 +162,7 @@ impl Client {
             balances: BalanceReads::default(),
             statuses: StatusReads::default(),
             names: NameReads::default(),
+            opened: Mutex::default(),
             names_for_payments: NameReads::default(),
             made: tokio::time::Instant::now(),
             unsent: Unsent::default(),

@@ -181,7 +181,7 @@ impl Adapter {
             }
             _ => (instruction.new_identity(directory, is_version_5)?, None),
         };
-        let not_after = self.require_met(&instruction.terms)?.deadline();
+        let not_after = self.deadline_of(instruction)?;
         let until = self.client.id_time() + self.config.instant_life();
         let until = not_after.map_or(until, |deadline| deadline.min(until));
         if let Some((tag, accounts)) = identity.original.zip(original) {
@@ -303,9 +303,9 @@ impl Adapter {
         }
         let proved = match receipt {
             Some(receipt) => Some(Proof::of(&self.client, receipt, first.index - receipt.index())),
-            None => Box::pin(self.client.line_at(first.height, first.index))
+            None => Box::pin(self.client.line_proof(first.height, first.index))
                 .await?
-                .map(|line| Proof::of(&self.client, &line.receipt, line.position)),
+                .map(|line| Proof::of_line(&self.client, line)),
         };
         let Some(proof) = proved else { return Ok(false) };
         let delivery = encode(&Delivery { proof: proof.without_handoffs(), salt, message });
