@@ -29,9 +29,16 @@ The rest cannot be left out. Half of each signature could be aggregated away, bu
 A validator that has missed one parcel cannot read those that cite it, nor those that cite them. So an unread parcel waits, and is rebuilt once more when the batches that it lacks have come.
 It gets only one more try, or a liar could have it rebuilt for ever.
 
+## What failed
+
+Both faults showed only in small nights of 19 real validators.
+
+- **Keeping only the holds of parcels and of fetched batches.** An origin never fetches its own small batches, so after one unread parcel it could read none that cited them. The two busy origins fetched 500 batches a second for the rest of the run.
+- **Taking the holds' room from all authors.** A leader's own parcels fill 12 of its 16 MiB, so it dropped every piece and key of the other busy origin's, and got those batches 400 ms late. The p99 was 696 ms, against 383 without the change.
+
 ## What it costs
 
-- Up to 6.5 MiB of the room for pieces, which now need less. That is 1.5 s of the night's holds, and an author cites the newest two thirds of them.
+- Up to 5.25 MiB of the room for pieces, taken from the leader's part. That is a second of the night's holds, and an author cites the newest two thirds of them.
 - Every validator decodes each hold once more and works out its id, on the coder's thread.
 - A hold that is accepted later than that, or more than 3 s later, is repeated in full. So a night that falls a second behind sends up to a quarter more bytes, as every night did before.
 - One missed parcel holds up the following ones until its batches are fetched. A validator could not have executed those any sooner, but it could have checked their signatures.

@@ -58,13 +58,13 @@ pub const COMMIT_RELEASES_BYTES_MAX: usize =
     SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * Release::BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
-/// One author's newest parcels, whole or half built. Only recent holds take any of it from the leader.
+/// One author's newest parcels, whole or half built. The leader is sure of what the recent holds leave of it.
 pub const PIECES_BYTES_MAX: usize = 12 << 20;
 /// The same for all authors together.
 pub const ALL_PIECES_BYTES_MAX: usize = 16 << 20;
 /// Of that, the recent holds that parcels may cite, and those of authors that neither lead nor are busy.
-pub const HOLDS_BYTES_MAX: usize = 6 << 20;
-pub const STRAY_HOLDS_BYTES_MAX: usize = 512 << 10;
+pub const HOLDS_BYTES_MAX: usize = 5 << 20;
+pub const STRAY_HOLDS_BYTES_MAX: usize = 256 << 10;
 /// What busy origins' unproposed batches may take beyond their shares of the pool.
 pub const LENT_BYTES_MAX: usize = 48 << 20;
 /// The part of it that is lent only from version 5 on, since earlier releases have no such room.

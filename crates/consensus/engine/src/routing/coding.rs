@@ -15,7 +15,7 @@ pub struct Coding {
     /// None while a job is out.
     tables: Option<(Abridger, RecentHolds)>,
     /// What the holds took when they were last here.
-    holds_bytes: usize,
+    pub holds_bytes: usize,
     news: News,
     /// The serial of the newest parcel that has left.
     pub sent: u64,

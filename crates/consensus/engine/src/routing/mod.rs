@@ -46,7 +46,7 @@ use self::hand::Hand;
 pub use self::hand::Offence;
 use self::repair::Repair;
 use self::sites::Sites;
-use crate::budget::ALL_PIECES_BYTES_MAX;
+use crate::budget::{ALL_PIECES_BYTES_MAX, PIECES_BYTES_MAX};
 use crate::peers::crowd;
 use crate::peers::debt::Debt;
 use crate::tuning::{PIECE_LIFETIME, PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
@@ -343,13 +343,14 @@ impl Router {
         }
     }
 
-    /// Of the authors that do not lead, whoever holds the most makes room.
+    /// Whoever holds the most makes room, but the leader last. The holds take from its part, or they would leave the others none.
     fn make_room(&mut self) {
+        let leaders_bytes = PIECES_BYTES_MAX - self.coding.holds_bytes;
         let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.all_bytes());
         while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > room {
             let rank = |hand: &&mut Hand| {
                 let bytes = hand.sheddable_bytes();
-                (bytes > 0 && self.leader != Some(hand.author), bytes)
+                (bytes > 0 && (self.leader != Some(hand.author) || hand.bytes() > leaders_bytes), bytes)
             };
             self.hands.values_mut().max_by_key(rank).expect("some hand holds those bytes").shed();
         }

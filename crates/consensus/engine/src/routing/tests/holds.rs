@@ -166,6 +166,24 @@ fn a_batch_that_a_busy_liar_deals_to_one_origin_alone_keeps_nobody_from_reading_
 }
 
 #[test]
+fn a_leaders_own_parcels_and_the_holds_leave_room_for_an_origins() {
+    let mut network = Network::with_busy_origins();
+    let (turn, epoch) = (network.warm_up(), network.epoch());
+    let (leader, outbox) = (&mut network.routers[LEADER.index()], &mut Outbox::default());
+    assert!(leader.open(network.now, epoch, Round(0), outbox));
+    for turn in 100..400 {
+        leader.deal(network.now, Parcel::Batch(batch(turn), BatchNumber(turn)));
+        code(leader, network.now, &network.epochs, outbox).unwrap();
+    }
+    assert!(leader.bytes() <= ALL_PIECES_BYTES_MAX && leader.coding.holds_bytes > HOLDS_BYTES_MAX * 9 / 10);
+    assert_eq!(network.deal_batch(ORIGIN, 60_000).len(), VALIDATORS - 1);
+    assert!(
+        network.routers[LEADER.index()].hands[&ORIGIN].keys.bytes() > 0,
+        "it has lost the keys of turn {turn}"
+    );
+}
+
+#[test]
 fn holds_stay_within_their_room_and_strays_push_out_no_others() {
     let mut holds = RecentHolds::default();
     let is_kept = |holds: &RecentHolds, turn| holds.has(batch(turn).id().digest.0.first_chunk().unwrap());
