@@ -23,6 +23,8 @@ pub struct Coding {
     pub deals: Vec<(Deal, bool)>,
     /// What the job that is out may hold of others' parcels.
     pub bytes: usize,
+    /// See [`Abridger::joined`].
+    pub joined: Time,
 }
 
 impl Default for Coding {
@@ -34,6 +36,7 @@ impl Default for Coding {
             sent: 0,
             deals: Vec::new(),
             bytes: 0,
+            joined: Time(0),
         }
     }
 }
@@ -93,6 +96,7 @@ impl Router {
             || self.hands.values().any(|hand| hand.has_whole());
         let (abridger, holds) = self.coding.tables.take_if(|_| has_work)?;
         let mut tables = Tables { abridger, holds, told: Default::default() };
+        tables.abridger.joined = self.coding.joined;
         let news = News {
             is_author: self.hands.get(&self.me).is_some_and(|hand| hand.has_parcels()),
             streams: self.busy.iter().chain(self.leader).collect(),
