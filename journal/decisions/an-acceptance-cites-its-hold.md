@@ -36,6 +36,9 @@ Both faults showed only in small nights of 19 real validators.
 - **Keeping only the holds of parcels and of fetched batches.** An origin never fetches its own small batches, so after one unread parcel it could read none that cited them. The two busy origins fetched 500 batches a second for the rest of the run.
 - **Taking the holds' room from all authors.** A leader's own parcels fill 12 of its 16 MiB, so it dropped every piece and key of the other busy origin's, and got those batches 400 ms late. The p99 was 696 ms, against 383 without the change.
 
+With both mended, one small night of 25,000 writes a second had a p50 / p99 of 210 / 329 ms and 270 bytes a line, and nothing was fetched. The build from before the covers had 268 / 383 and 323.
+That shows little of the gain. The machine was crowded, most of its parcels are too small for covers, and both builds dealt flat for half of the run or more. We have not traced why.
+
 ## What it costs
 
 - Up to 5.25 MiB of the room for pieces, taken from the leader's part. That is a second of the night's holds, and an author cites the newest two thirds of them.
