@@ -21,6 +21,8 @@ pub struct Succession {
     /// Proposals that may have overtaken the one that names their proposer, oldest first.
     unannounced: VecDeque<Proposal>,
     was_hasty: bool,
+    /// The heir's forerunner left at once. One may, since it may have been named before its planned stop was known.
+    follows_short_term: bool,
     pub surety: Surety,
 }
 
@@ -41,7 +43,11 @@ impl Replica {
     /// What the leader's next memo names as the heir. A backstop's turn stays with its holder, on whom liveness rests.
     pub fn next_heir(&self, now: Time, host: &dyn Host) -> Option<ValidatorId> {
         let is_leaving = host.is_leaving(self.me);
-        let term = if is_leaving { TERM_MIN / 2 } else { TERM_MIN };
+        let term = match is_leaving {
+            true if self.succession.follows_short_term => TERM_MIN / 2,
+            true => Duration::ZERO,
+            false => TERM_MIN,
+        };
         let should_go = self.schedule.should_make_way(now, self.me, host)
             && self.anchor.round == self.view
             && self.holder_of(self.view).is_none()
@@ -78,7 +84,11 @@ impl Replica {
         self.offers = unannounced.filter(|its| its.proposer == heir).map(|its| (its.sequence, its)).collect();
         self.chair.inherit(seating.handover.unwrap_or(seating.panel));
         self.schedule.pass_tenure(heir, now + TERM_MIN);
-        self.succession.was_hasty |= before.is_some_and(|(_, since)| now - since < TERM_MIN / 4);
+        let term = before.map_or(Duration::MAX, |(_, since)| now - since);
+        // An heir counts more terms as short than its followers do, so that it never takes an excuse which they deny it.
+        let short = if heir == self.me { TERM_MIN / 2 } else { TERM_MIN / 4 };
+        let is_second = std::mem::replace(&mut self.succession.follows_short_term, term < short);
+        self.succession.was_hasty |= term < TERM_MIN / 4 && (is_second || !host.is_leaving(last));
     }
 
     pub fn watch_heirs(&mut self, now: Time, host: &mut dyn Host) {

@@ -4,6 +4,8 @@
 //! their junk. So it takes fewer bytes than the junk that a validator is allowed, and liars cannot get it rationed.
 //!
 //! An origin sends a batch directly if it is not proposed soon, and then avoids that relay.
+//!
+//! A leader that has named an heir passes batches on in the same way, until their origins have heard of that.
 
 use std::time::Duration;
 
@@ -25,11 +27,18 @@ pub struct Gathering {
     taken: BTreeMap<ValidatorId, Debt>,
     /// They are checked in one job, and so leave together.
     unchecked: Vec<BatchId>,
+    /// Until when it passes batches on to its heir, and whose. An origin's batches must not overtake one that was left out.
+    bequest: (Time, ValidatorSet),
 }
 
 impl Gathering {
     pub fn is_under_way(&self) -> bool {
         !self.unchecked.is_empty()
+    }
+
+    fn affords(&mut self, now: Time, origin: ValidatorId, id: BatchId, sharers: usize) -> bool {
+        let price = Duration::from_secs_f64((id.bytes as usize * sharers) as f64 / RELAY_BYTES_PER_SECOND);
+        self.taken.entry(origin).or_default().try_charge(now, price, RELAY_BURST)
     }
 }
 
@@ -53,11 +62,36 @@ impl Core {
     pub(super) fn on_entrusted(&mut self, origin: ValidatorId, batch: Batch, number: BatchNumber) {
         let circle = self.router.own_circle().filter(|circle| circle.members().any(|its| its == origin));
         let Some(sharers) = circle.map(|circle| circle.members().count()) else { return };
-        let (id, debt) = (batch.id(), self.gathering.taken.entry(origin).or_default());
-        let price = Duration::from_secs_f64((batch.bytes().len() * sharers) as f64 / RELAY_BYTES_PER_SECOND);
-        if self.mempool.pool.get(id).is_none() && debt.try_charge(self.now, price, RELAY_BURST) {
+        let id = batch.id();
+        if self.mempool.pool.get(id).is_none() && self.gathering.affords(self.now, origin, id, sharers) {
             self.on_origins_batch(origin, batch, number);
             self.gathering.unchecked.extend(self.mempool.pool.get(id).map(|_| id));
+        }
+    }
+
+    /// Call it when this validator has named an heir.
+    pub(super) fn begin_bequest(&mut self, heir: ValidatorId) {
+        let origins = self.peers.others().filter(|&origin| origin != heir).collect();
+        self.gathering.bequest = (self.now + 2 * self.peers.round_trip(), origins);
+        for origin in origins.iter() {
+            let waiting = Vec::from_iter(self.mempool.pool.queue(origin).map(|queued| queued.id));
+            waiting.into_iter().for_each(|id| self.bequeath(origin, id));
+        }
+    }
+
+    /// Call it for each batch that its `origin` has sent directly.
+    pub(super) fn bequeath(&mut self, origin: ValidatorId, id: BatchId) {
+        let (until, origins) = &self.gathering.bequest;
+        if self.now >= *until || !origins.contains(origin) || self.mempool.pool.is_pinned(id) {
+            return;
+        }
+        let is_undealt = self.mempool.pool.get(id).is_some_and(|held| held.dealt_by.is_none());
+        let sharers = self.peers.committee().size();
+        if self.is_carrying() && is_undealt && self.gathering.affords(self.now, origin, id, sharers) {
+            self.gathering.unchecked.push(id);
+            self.pass_on_gathered();
+        } else {
+            self.gathering.bequest.1.remove(origin);
         }
     }
 
@@ -65,8 +99,9 @@ impl Core {
     pub(super) fn pass_on_gathered(&mut self) {
         let leader = self.leader.filter(|&leader| leader != self.me());
         let pool = &self.mempool.pool;
-        for id in self.gathering.unchecked.extract_if(.., |id| pool.get(*id).is_none_or(|held| held.checked))
-        {
+        let is_judged = |id: &&BatchId| pool.get(**id).is_none_or(|held| held.checked);
+        let judged = self.gathering.unchecked.iter().take_while(is_judged).count();
+        for id in self.gathering.unchecked.drain(..judged) {
             if let Some((leader, batch)) = leader.zip(pool.checked(id)) {
                 self.outbox.send_to(leader, &Message::Batch(batch.clone(), BatchNumber::default()));
             }

@@ -125,8 +125,10 @@ impl Core {
                 self.settle_questions();
             }
             Message::Batch(batch, number) => {
-                self.mempool.pool.count_repeat(batch.id(), Waste::Resent);
-                self.on_origins_batch(from, batch, number)
+                let id = batch.id();
+                self.mempool.pool.count_repeat(id, Waste::Resent);
+                self.on_origins_batch(from, batch, number);
+                self.bequeath(from, id);
             }
             Message::Entrusted(batch, number) => self.on_entrusted(from, batch, number),
             Message::Fetched(batch, number) => self.on_fetched(from, batch, number),

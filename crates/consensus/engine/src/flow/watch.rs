@@ -135,12 +135,15 @@ impl Core {
     }
 
     fn observe_leader(&mut self, leader: Option<ValidatorId>, round: Round) {
-        let had_leader = std::mem::replace(&mut self.leader, leader).is_some();
-        if let Some(heir) = leader.filter(|_| had_leader && self.has_steady_leader())
+        let last = std::mem::replace(&mut self.leader, leader);
+        if let Some(heir) = leader.filter(|_| last.is_some() && self.has_steady_leader())
             && self.mempool.deadline.pass_to(self.now, heir, round)
         {
             tracing::info!(%round, new_leader = heir.0, "the leader has made way for a better one");
             self.counters.leader_changes += 1;
+            if last == Some(self.me()) {
+                self.begin_bequest(heir);
+            }
         }
         let Some(leader) =
             leader.filter(|&leader| self.mempool.deadline.observe_leader(self.now, leader, round))
