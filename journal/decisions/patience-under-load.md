@@ -40,6 +40,8 @@ They apply from 1 MB/s of committed batches, by the peak of about the last minut
 2. **A validator that trails, is slow or hears no majority does not blame the leader** at the usual speed, and one that trails does not complain of a stall.
 3. **Nobody is deposed for a better place** until it has had 30 s to name an heir. Followers and leader often disagree on whether a panel could be seated.
 4. **A panel has 350 ms** beside a round trip, in place of 110. That outlasts the repair of a batch which three members lack. Members that fall silent are still noticed as soon as before. No better panel is seated during a backlog.
+5. **PBFT's own timeout is twice as long, and a new view stays wide for 10 s.** These came after the first real runs with rules 1 to 4, on machines that lost nearly three times as much time as before. Both runs collapsed from their first second.
+   In the calm one, two leaders went by that timeout while many validators were fetching batches, and a panel was seated in mid-collapse and stalled. No change of view raised the rate of commits for long.
 
 Their gains were not measured one by one. Rules 2 and 4 have a scenario each in the simulator's `night.rs`.
 
@@ -47,7 +49,14 @@ Their gains were not measured one by one. Rules 2 and 4 have a scenario each in 
 
 - Liars that stall a panel hold it up for 240 ms longer, once.
 - A lying leader that follows a change of view can be late by up to 1.6 s for 10 s. The backstop's clock is unchanged, and so is the bound on delay.
+- One that has proposals prepared but not certified keeps its place for about 1.8 s, in place of 0.9.
+- Every change of view under load costs the panel's gain for 10 s.
 - A lying leader can stay at a poor site for 30 s longer.
+
+## What is left
+
+Patience ends the storm, but not the collapse. On those machines the calm night had a median of 4 s before the first change of leader, while the median validator received 15 to 27 MB/s and a few fetched 2,000 batches a second.
+Once a third of the validators lack a proposal's batches, nothing holds the leader back but the bytes in its pipeline. The next step would be to pace proposals by what a quorum says that it holds.
 
 ## Wrong guesses
 

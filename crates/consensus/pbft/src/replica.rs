@@ -236,7 +236,10 @@ impl Replica {
     }
 
     fn watch(&mut self, now: Time, host: &mut dyn Host) {
-        let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);
+        // Under load a quorum may be fetching what it has missed, and a new view would only have it start again.
+        let patience =
+            (STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip()) * if host.is_loaded() { 2 } else { 1 };
+        let timeout = backed_off(patience, self.failures);
         let is_certified = |tip: Place| tip.round == self.view && tip.sequence <= self.anchor.sequence;
         // An offer counts although it has no vote: it may be too old to get one, and block all after it.
         if self.tip.is_some_and(is_certified) && self.offers.is_empty() {

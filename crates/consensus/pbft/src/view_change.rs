@@ -264,6 +264,9 @@ impl Replica {
         let choice = has_a_say.then(|| self.preferred_views(now, Grievance::LeaderFailed, host)[0]);
         self.review_stall(now, host);
         self.enter(now, view);
+        if host.is_loaded() {
+            self.chair.stay_wide(now);
+        }
         (self.summons, self.next_leave) = (summons, now + self.gap(host));
         // This also shows the others who is taking part, in case the view fails too.
         if self.wished < view {

@@ -10,6 +10,8 @@ use crate::replica::Replica;
 /// How often the leader looks for members that may no longer sit, and for a better panel.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const PLAN_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a view stays wide at first, if the last one failed under a load. A panel would stall again on that backlog.
+const WIDE_AFTER_CHANGE: Duration = Duration::from_secs(10);
 /// A member is *overtaken* by a quorum that lacks it, but has a signer whose way from the leader and on to here is this much longer.
 const OVERTAKING: Duration = Duration::from_millis(10);
 /// A member is late once so many quorums in a row have overtaken it, for so long.
@@ -34,6 +36,10 @@ impl Chair {
             next_plan: Time(0),
             overtaken: vec![None; committee.numbers()],
         }
+    }
+
+    pub fn stay_wide(&mut self, now: Time) {
+        self.next_plan = now + WIDE_AFTER_CHANGE;
     }
 
     /// An heir keeps the panel that it finds, until it sees a better one.
