@@ -19,6 +19,8 @@ use crate::wire::{Holdings, Overdue, Request};
 /// A large network's leader is its busiest machine, and every origin that finds it late shows a batch to everybody.
 /// That makes it later, and its successor inherits the backlog. So each of a crowd gives the leader this much longer.
 const PATIENCE_PER_VALIDATOR: Duration = Duration::from_micros(3200);
+/// After a freeze, a validator's timers have run out and its peers' news is stale. It takes so long to read what has queued.
+const THAWING: Duration = Duration::from_secs(1);
 
 impl Core {
     pub(super) fn outlook(&self) -> Outlook {
@@ -98,10 +100,13 @@ impl Core {
         self.trails() || self.is_loaded() && self.peers[self.me()].slow
     }
 
-    /// Whether it hears no majority under a load. Either its own line has stopped, or too few are left to change the leader.
+    /// Whether it has just been frozen or hears no majority, under a load. Either the silence is its own, or too few are left to
+    /// change the leader.
     pub(super) fn is_deaf(&self) -> bool {
         let heard = self.peers.others().filter(|&peer| !self.is_silent(peer));
-        self.is_loaded() && heard.count() + 1 < self.peers.committee().quorum(FaultModel::Crash)
+        self.is_loaded()
+            && (self.now - self.peers.thawed < THAWING
+                || heard.count() + 1 < self.peers.committee().quorum(FaultModel::Crash))
     }
 
     fn review_mempool(&mut self) {
