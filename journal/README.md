@@ -299,6 +299,7 @@ The decisions that still hold come first in each group.
 - [Getting back to voting sooner](decisions/catching-up.md)
 - [Going on after too many disks are lost](decisions/recovering-by-decision.md)
 - [How many peers a restarted validator must hear](decisions/reports-at-a-restart.md)
+- [Laggards leave the live stream, and fetch in bundles](decisions/laggards-leave-the-stream.md)
 - [Making a sync cheap with 49 validators on one disk](decisions/syncing-the-log.md)
 - [Proving old heights and taking snapshots without copying the accounts](decisions/account-tables.md)
 - [Reaching peers whose keys have changed](decisions/reaching-peers-with-new-keys.md)
@@ -582,6 +583,7 @@ The decisions that still hold come first in each group.
 - [A client with state for each stream](decisions/a-client-with-state-for-each-stream.md)
 - [A feed for one account](decisions/a-feed-for-one-account.md)
 - [A feed needs no lease](decisions/a-feed-needs-no-lease.md)
+- [A light busy member](decisions/a-light-busy-member.md)
 - [A short genesis](decisions/a-short-genesis.md)
 - [Clients' connections inside the buffer cap](decisions/client-memory.md)
 - [Four limits that stay](decisions/four-limits-that-stay.md)
@@ -792,6 +794,7 @@ The decisions that still hold come first in each group.
 
 - [A guarded fence shuts out old adapters](decisions/a-guarded-fence-shuts-out-old-adapters.md)
 - [A message without a copy](decisions/a-message-without-a-copy.md)
+- [A standby copies the messages](decisions/a-standby-copies-the-messages.md)
 - [A warm standby](decisions/a-warm-standby.md)
 - [An adapter checks its database at every start, and watches its files](decisions/an-adapter-checks-its-database-at-every-start.md)
 - [An adapter fails closed](decisions/an-adapter-fails-closed.md)
@@ -892,6 +895,7 @@ The decisions that still hold come first in each group.
 
 **Measurements**
 
+- [The adapter at twice its rates](measurements/the-adapter-at-twice-its-rates.md)
 - [The adapter on a quiet machine](measurements/the-adapter-on-a-quiet-machine.md)
 - [Where an instant payment waits in the adapter](measurements/where-an-instant-payment-waits.md)
 
