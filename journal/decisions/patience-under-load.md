@@ -38,7 +38,7 @@ They apply from 1 MB/s of committed batches, by the peak of about the last minut
 
 1. **Each change of view doubles the next leader's time,** up to eight times, until 10 s pass without one. In the small night's collapse, each new leader was deposed as late within a second, and was left a larger backlog than the last.
 2. **A validator that trails, is slow or hears no majority does not blame the leader** at the usual speed, and one that trails does not complain of a stall.
-   The same holds for a second after its own freeze. Without that, a pause of all validators changed the view twice, and left the lead at a poor site.
+   The same holds for a second after its own freeze. That rests on reading.
 3. **Nobody is deposed for a better place** until it has had 30 s to name an heir. Followers and leader often disagree on whether a panel could be seated.
 4. **A panel has 350 ms** beside a round trip, in place of 110. That outlasts the repair of a batch which three members lack. Members that fall silent are still noticed as soon as before. No better panel is seated during a backlog.
 5. **PBFT's own timeout is twice as long, and a new view stays wide for 10 s.** These came after the first real runs with rules 1 to 4, on machines that lost nearly three times as much time as before. Both runs collapsed from their first second.
@@ -63,4 +63,6 @@ Once a third of the validators lack a proposal's batches, nothing holds the lead
 
 - That a validator should keep quiet while it hears no quorum. With two of seven down and the leader frozen, the other four then never moved the lead. It takes a majority now.
 - That rule 2 should hold without a load too. It gained nothing there, and changed seeded runs that pin known faults.
+- That the rule on freezes would mend `triggers::after_a_pause::under_panel`, which had begun to fail with a p99 of 322 ms against 294. A pause of all validators changes the view twice there, and it still does, probably since that load is just under the limit.
+  It passes with 278 ms in the build that also has rule 5.
 - That slow machines should lose their seats. A panel of 21 needs 19 of the 20 validators in two sites, so losing two seats ends it. Late members are benched already, and a wide quorum is then the better one.
