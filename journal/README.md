@@ -36,6 +36,7 @@ The decisions that still hold come first in each group.
 
 **Decisions**
 
+- [A bequest for the heir](decisions/a-bequest-for-the-heir.md)
 - [A far switch on an idle chain](decisions/a-far-switch.md)
 - [A liar with no script](decisions/a-liar-with-no-script.md)
 - [A thousand validators](decisions/a-thousand-validators.md)
@@ -55,6 +56,7 @@ The decisions that still hold come first in each group.
 - [One deadline for a leader](decisions/one-deadline.md)
 - [One requester](decisions/one-requester.md)
 - [One schedule](decisions/one-schedule.md)
+- [Patience under load](decisions/patience-under-load.md)
 - [PBFT leaves a view on signed complaints, and skips to a good leader](decisions/pbft-view-change.md)
 - [PBFT's commit vote is the seal](decisions/sealing-with-the-last-vote.md)
 - [Quicker answers to liars](decisions/quicker-answers-to-liars.md)
