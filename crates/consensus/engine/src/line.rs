@@ -122,6 +122,11 @@ impl Line {
         self.is_full() && self.gauge.sampled - self.busy < TIGHT_MEMORY
     }
 
+    /// Whether it has not lately been full, and next to nothing waits for it.
+    pub fn is_clear(&self) -> bool {
+        !self.is_full() && !self.is_queueing() && self.gauge.unsent <= WINDOW
+    }
+
     pub fn is_backlogged(&self) -> bool {
         self.is_full() && self.gauge.backlog > QUEUEING_MAX
     }

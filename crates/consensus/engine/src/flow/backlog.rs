@@ -62,5 +62,7 @@ impl Core {
         if is_ledger_late || is_check_late || self.peers.line.is_queueing() {
             self.backlog.last_seen = Some(self.now);
         }
+        let have_room = !is_ledger_late && !is_check_late && self.peers.line.is_clear();
+        self.mempool.review_head_start(&self.outlook(), have_room);
     }
 }

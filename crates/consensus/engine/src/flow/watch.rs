@@ -93,8 +93,6 @@ impl Core {
     }
 
     fn review_mempool(&mut self) {
-        let is_away = |origin| self.peers[origin].slow || switchyard_protocol::Host::is_silent(self, origin);
-        self.mempool.vacated_share = self.mempool.pool.credit.vacated_share(self.me(), is_away);
         let live = self.peers.committee().validators().filter(|&v| self.peers.is_live(self.now, v)).collect();
         self.work_stirred |= self.mempool.review(&self.outlook(), live);
     }

@@ -135,15 +135,6 @@ impl Credit {
         self.leased_bytes(origin).min(self.earned_bytes[origin.index()] * self.gain)
     }
 
-    /// The largest part of the load that may move to `me`: that of an origin that `is_away`, or what `me` has lately lost.
-    pub fn vacated_share(&self, me: ValidatorId, is_away: impl Fn(ValidatorId) -> bool) -> f64 {
-        let earned = self.earned_bytes.get(me.index()).unwrap_or(&0);
-        let lost = (self.leases_of(me) * LEASE_BYTES).saturating_sub(earned + LEASE_BYTES);
-        let earners = (0..).map(ValidatorId).zip(self.earned_bytes.iter().copied());
-        let left = earners.filter(|&(origin, bytes)| bytes > lost && origin != me && is_away(origin));
-        left.map(|(_, bytes)| bytes).max().unwrap_or(lost) as f64 / self.bytes.max(1) as f64
-    }
-
     pub fn is_busy(&self, origin: ValidatorId) -> bool {
         self.earned_bytes[origin.index()] >= EARNING_BYTES / BUSY_ORIGINS_MAX
     }

@@ -45,10 +45,13 @@ const DEALING_BYTES_PER_SECOND_MIN: f64 = 30e6;
 /// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second.
 const OWN_SPARE_PARTS: f64 = 32.0;
 const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
-/// A member's clients all move to one stand-in, and bring what they sent in two commit times, within these bounds. Its
-/// window would take several commit times to grow so far.
-const VACATED_TIME_MIN: Duration = Duration::from_millis(500);
-const VACATED_TIME_MAX: Duration = Duration::from_secs(2);
+/// A *head start* lets a load that is new here fill the window before any of it has committed. It is so many times what was in
+/// use at the last tick, and at most these bytes, which are a busy member's for a commit time. A network that has carried
+/// more in two commit times allows that much, so that any validator can stand in for any other.
+const HEAD_START_GAIN: usize = 4;
+const HEAD_START_BYTES: usize = 2 << 20;
+/// It is for a few busy members. When more origins have over the least spare room under way, a rush has begun.
+const HEAD_STARTS_MAX: usize = 4;
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
 /// batches cannot throttle the origin.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
@@ -109,9 +112,7 @@ pub struct Mempool {
     pub detour: Duration,
     /// When this validator's clients last sent far more than usual, in more than one batch.
     surged: Option<Time>,
-    /// The part of the load that may be about to move to this validator, as of the last review.
-    pub vacated_share: f64,
-    vacated_time: Duration,
+    head_start_bytes: usize,
     /// Since when this validator has always had a late batch, if it was sending little then.
     passed_over: Option<Time>,
     rations: Rations,
@@ -135,8 +136,7 @@ impl Mempool {
             own_window: Window::default(),
             detour: Duration::ZERO,
             surged: None,
-            vacated_share: 0.0,
-            vacated_time: VACATED_TIME_MIN,
+            head_start_bytes: 0,
             passed_over: None,
             rations: Rations::new(committee),
             load: Load::default(),
@@ -160,9 +160,9 @@ impl Mempool {
         let parts = self.load.bytes_per_own_byte().clamp(1, self.committee.size());
         let spare = spare.max(PIPELINE_BYTES_MIN / 2 / parts);
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
-        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + self.vacated_bytes();
-        let window = self.own_window.bytes(spare, brief);
-        let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
+        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX);
+        let window = self.own_window.bytes(spare, brief).max(self.head_start_bytes);
+        let used = self.uncommitted_bytes(self.me);
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
         Room {
             bytes: bytes.min(self.pool.own_room_bytes()),
@@ -171,8 +171,27 @@ impl Mempool {
         }
     }
 
-    fn vacated_bytes(&self) -> usize {
-        (self.load.peak_bytes(self.vacated_time) * self.vacated_share) as usize
+    fn uncommitted_bytes(&self, origin: ValidatorId) -> usize {
+        self.pool.queue(origin).map(|queued| queued.id.bytes as usize).sum()
+    }
+
+    /// Call it every tick. The head start grows only if nothing is late yet, and this machine and its line `have_room`.
+    pub fn review_head_start(&mut self, outlook: &Outlook, have_room: bool) {
+        let (now, wanted) = (outlook.now, HEAD_START_GAIN * self.uncommitted_bytes(self.me));
+        let commit_time = outlook.trip + outlook.round_trip;
+        let is_heavy = |&origin: &ValidatorId| self.uncommitted_bytes(origin) > OWN_SPARE_BYTES_MIN;
+        let oldest = self.pool.queue(self.me).next();
+        let bytes_max = if self.own_window.is_narrowed(now) {
+            0
+        } else if have_room
+            && oldest.is_some_and(|its| now - its.since < commit_time + QUEUEING_MAX)
+            && self.committee.validators().filter(is_heavy).count() <= HEAD_STARTS_MAX
+        {
+            HEAD_START_BYTES.max(self.load.peak_bytes(2 * commit_time) as usize)
+        } else {
+            self.head_start_bytes
+        };
+        self.head_start_bytes = wanted.min(bytes_max);
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
@@ -344,14 +363,8 @@ impl Mempool {
             (outlook.trip + self.detour + QUEUEING_MAX, 2 * outlook.round_trip + QUEUEING_MAX);
         // The proposal's way to this validator is a part of both times.
         let stay_max = own_wait_max + age.saturating_sub(outlook.trip / 2);
-        self.vacated_time =
-            (2 * (outlook.trip + outlook.round_trip)).clamp(VACATED_TIME_MIN, VACATED_TIME_MAX);
         let lateness = own_wait.saturating_sub(own_wait_max);
         self.own_window.commit(outlook.now, Sample { bytes: own_bytes, stay_max, lateness, has_backlog });
-        // A stand-in keeps the vacated room, since its own commits end the other's share before they have widened its window.
-        if self.pool.credit.is_busy(self.me) && !self.own_window.is_congested(outlook.now) {
-            self.own_window.widen_to(self.vacated_bytes());
-        }
         let (bytes, lateness) = (step.proposal.batch_bytes(), age.saturating_sub(age_max));
         self.pipeline.commit(outlook.now, Sample { bytes, stay_max: age_max, lateness, has_backlog });
         self.deadline.note_commit();

@@ -81,11 +81,6 @@ impl Window {
         }
     }
 
-    /// For a load that the network has carried through another validator.
-    pub fn widen_to(&mut self, bytes: usize) {
-        self.limit_bytes = self.limit_bytes.max(bytes as f64);
-    }
-
     /// Call it before a new view's first commit. Batches that have waited for a leader have not queued.
     pub fn end_outage(&mut self) {
         self.last_commit = self.last_commit + BURST_MEMORY;
@@ -95,6 +90,10 @@ impl Window {
     /// Whether batches have been late for a while, for whatever reason.
     pub fn is_congested(&self, now: Time) -> bool {
         self.late.stands(now)
+    }
+
+    pub fn is_narrowed(&self, now: Time) -> bool {
+        self.queued.stands(now)
     }
 
     /// The `spare_bytes` are for a load that starts from nothing. They are seconds of work for slow machines, so behind a
