@@ -35,7 +35,7 @@ use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{
     BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, LATENESS_MEMORY, LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER,
 };
-use crate::wire::{BatchNumber, Heartbeat, Holdings, Overdue, Request};
+use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
@@ -47,11 +47,12 @@ const OWN_SPARE_PARTS: f64 = 32.0;
 const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
 /// A *head start* lets a load that is new here fill the window before any of it has committed. It is so many times what was in
 /// use at the last tick, and at most these bytes, which are a busy member's for a commit time. A network that has carried
-/// more in two commit times allows that much, so that any validator can stand in for any other.
+/// more in that time allows that much, so that any validator can stand in for any other.
 const HEAD_START_GAIN: usize = 4;
 const HEAD_START_BYTES: usize = 2 << 20;
-/// It is for a few busy members. When more origins have over the least spare room under way, a rush has begun.
+/// It is for a few busy members. A rush has begun if more origins each have as much under way as the network commits in this time.
 const HEAD_STARTS_MAX: usize = 4;
+const HEAVY_TIME: Duration = Duration::from_millis(25);
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
 /// batches cannot throttle the origin.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
@@ -80,7 +81,7 @@ pub struct Progress {
     pub proposed: Set<BatchId>,
     /// The bytes of all ready proposals.
     pub ready_bytes: usize,
-    /// The leader must wait for a certificate before it proposes again, or this machine's disk is slow.
+    /// The leader must wait for a certificate before it proposes again, or this validator is slow or behind.
     pub is_held_up: bool,
     /// Most validators are short of processor time.
     pub is_strained: bool,
@@ -175,23 +176,38 @@ impl Mempool {
         self.pool.queue(origin).map(|queued| queued.id.bytes as usize).sum()
     }
 
-    /// Call it every tick. The head start grows only if nothing is late yet, and this machine and its line `have_room`.
-    pub fn review_head_start(&mut self, outlook: &Outlook, have_room: bool) {
-        let (now, wanted) = (outlook.now, HEAD_START_GAIN * self.uncommitted_bytes(self.me));
-        let commit_time = outlook.trip + outlook.round_trip;
-        let is_heavy = |&origin: &ValidatorId| self.uncommitted_bytes(origin) > OWN_SPARE_BYTES_MIN;
-        let oldest = self.pool.queue(self.me).next();
-        let bytes_max = if self.own_window.is_narrowed(now) {
+    /// Call it every tick, with the `proposed` batches. The head start grows only if nothing is late yet, and this machine
+    /// and its line `have_room`. Only large batches count towards it, since no other origin sees small ones coming.
+    pub fn review_head_start(
+        &mut self,
+        outlook: &Outlook,
+        proposed: impl Iterator<Item = BatchRef>,
+        have_room: bool,
+    ) {
+        let own = || self.pool.queue(self.me);
+        let large = own().map(|queued| queued.id.bytes as usize).filter(|bytes| *bytes >= DEALT_BYTES_MIN);
+        let wanted = HEAD_START_GAIN * large.sum::<usize>();
+        let (now, commit_time) = (outlook.now, outlook.trip + outlook.round_trip);
+        let is_prompt = own().next().is_some_and(|oldest| now - oldest.since < commit_time + QUEUEING_MAX);
+        let full_bytes = HEAD_START_BYTES.max(self.load.peak_bytes(commit_time) as usize);
+        let bytes_max = if wanted == 0 || self.own_window.is_narrowed(now) || self.is_rush(proposed) {
             0
-        } else if have_room
-            && oldest.is_some_and(|its| now - its.since < commit_time + QUEUEING_MAX)
-            && self.committee.validators().filter(is_heavy).count() <= HEAD_STARTS_MAX
-        {
-            HEAD_START_BYTES.max(self.load.peak_bytes(2 * commit_time) as usize)
+        } else if have_room && is_prompt {
+            full_bytes
         } else {
             self.head_start_bytes
         };
         self.head_start_bytes = wanted.min(bytes_max);
+    }
+
+    fn is_rush(&self, proposed: impl Iterator<Item = BatchRef>) -> bool {
+        let mut carried = vec![0; self.committee.numbers()];
+        for batch in proposed.filter(|batch| !self.pool.is_queued(*batch)) {
+            carried.get_mut(batch.source.index()).into_iter().for_each(|sum| *sum += batch.id.bytes as usize);
+        }
+        let bytes = |origin: ValidatorId| self.uncommitted_bytes(origin) + carried[origin.index()];
+        let heavy_bytes = OWN_SPARE_BYTES_MIN.max(self.load.peak_bytes(HEAVY_TIME) as usize);
+        self.committee.validators().filter(|&origin| bytes(origin) > heavy_bytes).count() > HEAD_STARTS_MAX
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
