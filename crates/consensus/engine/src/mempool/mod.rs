@@ -47,7 +47,7 @@ const OWN_SPARE_PARTS: f64 = 32.0;
 const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
 /// A *head start* lets a load that is new here fill the window before any of it has committed. It is so many times what was in
 /// use at the last tick, and at most these bytes, which are a busy member's for a commit time. A network that has carried
-/// more in that time allows that much, so that any validator can stand in for any other.
+/// more in two commit times allows that much, so that any validator can stand in for any other.
 const HEAD_START_GAIN: usize = 4;
 const HEAD_START_BYTES: usize = 2 << 20;
 /// It is for a few busy members. A rush has begun if more origins each have as much under way as the network commits in this time.
@@ -189,10 +189,10 @@ impl Mempool {
         let wanted = HEAD_START_GAIN * large.sum::<usize>();
         let (now, commit_time) = (outlook.now, outlook.trip + outlook.round_trip);
         let is_prompt = own().next().is_some_and(|oldest| now - oldest.since < commit_time + QUEUEING_MAX);
-        let full_bytes = HEAD_START_BYTES.max(self.load.peak_bytes(commit_time) as usize);
+        let full_bytes = HEAD_START_BYTES.max(self.load.peak_bytes(2 * commit_time) as usize);
         let bytes_max = if wanted == 0 || self.own_window.is_narrowed(now) || self.is_rush(proposed) {
             0
-        } else if have_room && is_prompt {
+        } else if have_room && is_prompt && !self.is_congested(now) {
             full_bytes
         } else {
             self.head_start_bytes
