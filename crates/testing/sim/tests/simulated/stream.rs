@@ -1,0 +1,66 @@
+//! Laggards that leave the live stream of pieces, and come back to it.
+
+use switchyard_engine::wire::Message;
+
+use crate::fixture::*;
+
+fn night() -> Night {
+    Night::begin(Setup { seed: seed(), map: Some(Map::new(wan5())), ..Setup::new("panel", 13) }, 10_000)
+}
+
+fn fetched_bytes(cluster: &Cluster, machine: MachineId) -> u64 {
+    cluster.status(machine).unwrap().counters.wasted_bytes.of("fetched")
+}
+
+fn is_off_stream(cluster: &Cluster, machine: MachineId) -> bool {
+    cluster.status(machine).unwrap().peers[machine].off_stream
+}
+
+fn blocks_behind(cluster: &Cluster, machine: MachineId) -> u64 {
+    cluster.newest().height.0 - cluster.height(machine).unwrap().0
+}
+
+#[test]
+fn a_validator_whose_line_cannot_carry_the_stream_keeps_up_by_fetching_until_the_quorum_needs_it() {
+    let Night { mut cluster, victims, homes, .. } = night();
+    let victim = *victims.iter().find(|&&victim| cluster.leader() != Some(victim)).unwrap();
+    cluster.measure(seconds(1));
+    let (roomy, calm_mbit) = (cluster.setup.hardware.unwrap(), cluster.received_bytes[&victim] as f64 * 8e-6);
+    cluster.set_hardware(victim, Hardware { downlink_mbit: 0.9 * calm_mbit, ..roomy });
+    let mut near_seconds = 0;
+    let keeps_up = (0..30).any(|_| {
+        cluster.run_for(seconds(1));
+        let (blocks, is_off) = (blocks_behind(&cluster, victim), is_off_stream(&cluster, victim));
+        println!("it is {blocks} blocks behind, and off the stream: {is_off}");
+        near_seconds = if is_off && blocks < 60 { near_seconds + 1 } else { 0 };
+        near_seconds == 3
+    });
+    assert!(keeps_up);
+    cluster.set_hardware(victim, roomy);
+    let spared = [&[victim, cluster.leader().unwrap()], &homes[..]].concat();
+    cluster.others(&spared)[..4].iter().for_each(|&machine| cluster.kill(machine));
+    cluster.expect("it returns", millis(800), |cluster| !is_off_stream(cluster, victim));
+    cluster.settle(homes[0], &spared, seconds(2));
+}
+
+#[test]
+fn a_restarted_validator_fetches_bundles_from_others_than_the_leader_and_the_busy_origins() {
+    let Night { mut cluster, victims, homes, .. } = night();
+    let victim = *victims.iter().find(|&&victim| cluster.leader() != Some(victim)).unwrap();
+    cluster.kill(victim);
+    cluster.run_for(seconds(3));
+    let busiest = Vec::from_iter(homes.into_iter().chain(cluster.leader()));
+    let [mut spared, mut others] = [const { Vec::new() }; 2];
+    for machine in cluster.others(&[victim]) {
+        let bundles = lie_with(&mut cluster, machine, |_, message| {
+            matches!(message, Message::Bundle(_)).then(|| vec![message.clone()])
+        });
+        if busiest.contains(&machine) { &mut spared } else { &mut others }.push(bundles);
+    }
+    cluster.restart(victim);
+    cluster.run_for(seconds(3));
+    assert!(cluster.takes_submissions(victim) && blocks_behind(&cluster, victim) < 20);
+    let [spared, others] = [spared, others].map(|counts| counts.iter().map(|its| its.get()).sum::<usize>());
+    println!("{spared} and {others} bundles, with {} bytes", fetched_bytes(&cluster, victim));
+    assert!(others > 100 && spared * 10 < others);
+}
