@@ -36,6 +36,28 @@ With small leases a busy member can have about 3 MB unproposed, which is 0.3 s o
 - **A sign from the rival that the network is congested.** The client stayed if it saw that. In a simulated night among schemers, the one move that mattered came by another rule, and the waits were no shorter. A lying rival could also use the sign.
 - **A head start that counted only dealt batches as a rush.** Small batches go to the leader alone, so 16 flooded origins each took one, and committed 55% of their capacity. Only large batches now earn a head start, and proposed ones count towards a rush.
 
+## Full lines are still open
+
+With lines that are 55% full on average and 84% at the busiest, an overload makes commits swing and stop. An origin's window holds a second of its load, and lets all that onto the lines at once.
+[This patch](a-backlog-stays-together-tight-window.patch) keeps the window to one and a half commit times, times it without the lines' queues, and cuts it at the first late commit if frames have queued for 40 ms.
+The figures are of 19 rough simulated machines at a seventh of the night's bytes, for 7 s. They are single runs of a form with switches.
+
+| Trouble | Today | With the patch |
+|---|---|---|
+| Nearly three times the load, two seeds: the share of the calm load that is committed | 88% and 74%, with 1 and 2 changes of view | 124% and 116%, with none |
+| The same: bytes for each line, over the calm ones | 1.28 and 1.71 | 1.02 and 1.15 |
+| The same: light members' worst p99, in s | 3.0 and 3.3 | 0.9 and 1.1 |
+| The busy clients pause for 0.6 s: their worst p99; seconds until it is under 500 ms | 1.1 s; 3 | 1.4 s; 5 |
+| Lines are halved for 4 s: the share committed | 82% | 71% |
+| Six schemers: the busy members' worst p99 | 725 ms | 725 ms |
+
+So it ends the collapse under overload, and drains more slowly after a hiccup. It also fails `control_the_network_carries_its_capacity_before_the_rush`, which we did not trace, so it is left out. A window of one commit time committed only 112%.
+The leader's window stays in either case, for [the reason found before](credit-and-a-window-that-stays.md#the-choice).
+
+When all uplinks dip to a third of the need, a trace shows why commits stop. The leader paces itself by its own line, but its relays' lines carry over twice as much. Pieces wait there for 0.5 s and are dropped, and a full line makes up for few.
+None of these ended the stop: a message by which a validator says that its line queues, with an excuse for such a leader; no proposals or batches while the oldest is late; spare room that is cut and regrows slowly; keeping the relays on a narrow line.
+The message and the excuse did bring light members' p99 in the fourth second afterwards from 1,370 ms to 369, with one seed. Pacing a leader by its relays' lines is untried.
+
 ## What it costs
 
 - A lying stand-in that serves half of the load can keep a backlog for up to 8 s. What it leaves out goes to a rival sooner.

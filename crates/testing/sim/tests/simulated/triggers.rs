@@ -159,8 +159,8 @@ fn after_lines_were_narrow_under_hotstuff() {
 }
 
 /// A known issue. Pieces wait until they are dropped, and a full line has little room to make up for them. The bytes, and that
-/// the waits become normal in the end, are checked before the assertion that is expected to fail.
-fn recovers_from_narrow_lines_without_a_stop(protocol: &'static str) {
+/// the waits become normal in the end, are asserted here. Only the result is expected to be false.
+fn recovers_from_narrow_lines_without_a_stop(protocol: &'static str) -> bool {
     let mut episode = Episode::start(protocol, wan5());
     let (calm, calm_bytes) = (episode.run(seconds(2)), episode.take_bytes());
     narrow_lines(&mut episode);
@@ -171,27 +171,15 @@ fn recovers_from_narrow_lines_without_a_stop(protocol: &'static str) {
     assert!(calm.iter().all(|wait| *wait < seconds(3)), "the network is overloaded to begin with");
     assert!(times <= 1.3, "a line took {times:.2} times the calm bytes");
     assert!(after[7], "waits are not normal after 7 s");
-    assert!(!has_stopped && after[3], "commits stop, or waits are not normal within 3 s");
-}
-
-#[test]
-#[should_panic(expected = "commits stop")]
-fn after_lines_were_narrow_under_panel() {
-    recovers_from_narrow_lines_without_a_stop("panel");
+    !has_stopped && after[3]
 }
 
 #[test]
 #[ignore = "slow"]
 #[should_panic(expected = "commits stop")]
-fn after_lines_were_narrow_under_pbft() {
-    recovers_from_narrow_lines_without_a_stop("pbft");
-}
-
-#[test]
-#[ignore = "slow"]
-#[should_panic(expected = "commits stop")]
-fn after_lines_were_narrow_under_raft() {
-    recovers_from_narrow_lines_without_a_stop("raft");
+fn after_lines_were_narrow_under_a_steady_leader() {
+    let results = ["panel", "pbft", "raft"].map(recovers_from_narrow_lines_without_a_stop);
+    assert_eq!(results, [true; 3], "commits stop, or waits are not normal within 3 s");
 }
 
 /// The light members keep the network running, and the busy ones begin at once with their whole load.
