@@ -155,6 +155,7 @@ The decisions that still hold come first in each group.
 
 **Decisions**
 
+- [A backlog stays together, and a new load gets a head start](decisions/a-backlog-stays-together.md)
 - [A file waits at the door](decisions/spacing-a-file.md)
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
 - [A pace for reads](decisions/a-pace-for-reads.md)
