@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Fails if a crate of crates/consensus depends on one of crates/settlement or crates/testing, even through others,
-# or if a command uses crates/testing although it is not meant only for test networks.
+# or if a command uses crates/testing although it is not meant only for test networks, or if the adapter's layers are mixed.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -11,6 +11,16 @@ for manifest in crates/consensus/*/Cargo.toml; do
     exit 1
   fi
 done
+
+if cargo tree --locked --package switchyard-iso20022 --edges normal --prefix none | grep -E '^(switchyard-(client|adapter)|rusqlite|axum) '; then
+  echo "the crate of messages must not depend on the crates above"
+  exit 1
+fi
+if grep -rlE 'crate::(service|books|paying|json|iso)' crates/adapter/src/{database,http} | grep -vE '/http/(mod|gate)\.rs$' ||
+  grep -rlE 'crate::(json|iso)' crates/adapter/src/{books,paying}; then
+  echo "the files above must not use a higher layer of the adapter"
+  exit 1
+fi
 
 for_test_networks='/commands/(bench/.*|demo|testnet)\.rs$'
 if grep -rl switchyard_harness crates/cli/src | grep -vE "$for_test_networks"; then

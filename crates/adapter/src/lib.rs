@@ -10,6 +10,9 @@
 //!    the index has reached that block. Whatever was signed before is then either in the index or dead.
 //! 4. Within a tenure, a key is [claimed](paying::claims) from before it is looked up until its line is in the index or dead.
 //!
+//! Its layers are, from the bottom: the crate of [messages](switchyard_iso20022); `database` and the server in `http`, which know
+//! no `Adapter`; `books`, which follows the chain; `paying`; and the two faces `json` and `iso`. The upper three share one `Adapter`.
+//!
 //! A payment waits for one sync of the adapter's disk, which it shares with those that arrive meanwhile. An instant payment
 //! waits for one more at the payee. For high rates, use HTTP/2 and a fast local disk, since each payment rewrites one page of
 //! an index.
@@ -23,12 +26,10 @@ mod database;
 mod http;
 mod iso;
 mod json;
-mod money;
 mod monitor;
 mod paying;
 mod problem;
 mod service;
-mod tag;
 mod time;
 
 pub use books::gaps::accept_gaps;
@@ -36,3 +37,4 @@ pub use books::stretch::Archive;
 pub use control::{PromotionError, promote};
 pub use iso::{check_posted_address, enrolment_orders, export_directory};
 pub use service::{Options, Service, StartError};
+use switchyard_iso20022::{money, tag};

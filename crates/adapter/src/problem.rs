@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use switchyard_client::{Cause, Error};
+use switchyard_iso20022::fault::{self, Fault};
 
 pub type Result<T, E = Problem> = std::result::Result<T, E>;
 
@@ -16,7 +17,7 @@ pub struct Problem {
 }
 
 macro_rules! kinds {
-    ($($kind:ident = $status:literal $name:literal $reason:literal,)*) => {
+    ($($kind:ident = $status:literal $name:literal $reason:expr,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Kind { $($kind),* }
 
@@ -30,20 +31,20 @@ macro_rules! kinds {
 }
 
 kinds! {
-    Malformed = 400 "malformed" "FF01",
+    Malformed = 400 "malformed" fault::Kind::Malformed.reason(),
     NoSuchRoute = 400 "no_such_route" "FF01",
-    Incomplete = 400 "incomplete" "CH21",
-    WrongCount = 400 "wrong_count" "AM18",
-    WrongSum = 400 "wrong_sum" "AM10",
-    BadDate = 400 "bad_date" "DT01",
-    TooLate = 400 "too_late" "TM01",
-    Unsupported = 400 "unsupported" "AG03",
+    Incomplete = 400 "incomplete" fault::Kind::Incomplete.reason(),
+    WrongCount = 400 "wrong_count" fault::Kind::WrongCount.reason(),
+    WrongSum = 400 "wrong_sum" fault::Kind::WrongSum.reason(),
+    BadDate = 400 "bad_date" fault::Kind::BadDate.reason(),
+    TooLate = 400 "too_late" fault::Kind::TooLate.reason(),
+    Unsupported = 400 "unsupported" fault::Kind::Unsupported.reason(),
     UnknownBank = 400 "unknown_bank" "RC01",
-    Mismatch = 400 "mismatch" "AM09",
-    BadAmount = 400 "bad_amount" "AM12",
-    ZeroAmount = 400 "zero_amount" "AM01",
-    TooManyDecimals = 400 "too_many_decimals" "CH20",
-    WrongCurrency = 400 "wrong_currency" "AM03",
+    Mismatch = 400 "mismatch" fault::Kind::Mismatch.reason(),
+    BadAmount = 400 "bad_amount" fault::Kind::BadAmount.reason(),
+    ZeroAmount = 400 "zero_amount" fault::Kind::ZeroAmount.reason(),
+    TooManyDecimals = 400 "too_many_decimals" fault::Kind::TooManyDecimals.reason(),
+    WrongCurrency = 400 "wrong_currency" fault::Kind::WrongCurrency.reason(),
     Unauthenticated = 401 "unauthenticated" "AG01",
     Forbidden = 403 "forbidden" "AG01",
     OverLimit = 403 "over_limit" "AM02",
@@ -54,7 +55,7 @@ kinds! {
     SignedOff = 409 "signed_off" "AB08",
     ExceedsOriginal = 409 "exceeds_original" "AM09",
     TooOld = 410 "too_old" "NARR",
-    TooLarge = 413 "too_large" "FF01",
+    TooLarge = 413 "too_large" fault::Kind::TooLarge.reason(),
     WrongContentType = 415 "wrong_content_type" "FF01",
     Database = 500 "database" "NARR",
     Unavailable = 503 "unavailable" "NARR",
@@ -106,6 +107,27 @@ impl From<Error> for Problem {
             _ => Kind::Unavailable,
         };
         kind.because(error)
+    }
+}
+
+impl From<Fault> for Problem {
+    fn from(Fault { kind, message }: Fault) -> Self {
+        let kind = match kind {
+            fault::Kind::Malformed => Kind::Malformed,
+            fault::Kind::Incomplete => Kind::Incomplete,
+            fault::Kind::WrongCount => Kind::WrongCount,
+            fault::Kind::WrongSum => Kind::WrongSum,
+            fault::Kind::BadDate => Kind::BadDate,
+            fault::Kind::TooLate => Kind::TooLate,
+            fault::Kind::Unsupported => Kind::Unsupported,
+            fault::Kind::Mismatch => Kind::Mismatch,
+            fault::Kind::BadAmount => Kind::BadAmount,
+            fault::Kind::ZeroAmount => Kind::ZeroAmount,
+            fault::Kind::TooManyDecimals => Kind::TooManyDecimals,
+            fault::Kind::TooLarge => Kind::TooLarge,
+            fault::Kind::WrongCurrency => Kind::WrongCurrency,
+        };
+        Self { kind, message, kept: None }
     }
 }
 

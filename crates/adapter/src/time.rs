@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use switchyard_iso20022::date::show;
 use switchyard_types::Timestamp;
 
 use crate::problem::{Kind, Result};
@@ -12,11 +13,6 @@ pub fn parse(text: &str) -> Result<Timestamp> {
     let time: jiff::Timestamp =
         time.map_err(|_| Kind::Malformed.because("write a time as 2027-01-31 or 2027-01-31T17:00:00Z"))?;
     Ok(Timestamp(time.as_microsecond().try_into().unwrap_or(0)))
-}
-
-pub fn show(time: Timestamp) -> String {
-    let time = i64::try_from(time.0).ok().and_then(|time| jiff::Timestamp::from_microsecond(time).ok());
-    format!("{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
 }
 
 /// The moment that is at least `span` ago by both this machine's clock and a recent block's time, since either may be fast.

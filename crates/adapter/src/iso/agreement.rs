@@ -1,14 +1,14 @@
 //! Whether a line is the payment that a message mentions. A key alone does not show that: a UETR stays the same along a chain
 //! of banks and in a cover payment, a bank may use a `TxId` again, and anybody can pay under any tag.
 
+use switchyard_iso20022::mention::{About, Mention, NOT_PROVIDED};
+use switchyard_iso20022::message::Ids;
+use switchyard_iso20022::summary::Summary;
 use switchyard_types::{Line, Operation};
 
 use super::directory::Directory;
-use super::keys::{Identity, return_key};
-use super::mention::{About, Mention, NOT_PROVIDED};
-use super::message::Ids;
+use super::keys::{Identity, IdsKeys, SummaryKeys, return_key};
 use super::parties::{Evidence, Party};
-use super::summary::Summary;
 use crate::money::Unit;
 use crate::tag::Tag;
 
@@ -17,9 +17,10 @@ pub fn may_be(named: &str, actual: &str) -> bool {
     named == actual || [named, actual].iter().any(|id| ["", NOT_PROVIDED].contains(id))
 }
 
-impl Ids {
+#[easy_ext::ext(IdsAgreement)]
+pub impl Ids {
     /// Whether these may be the ids of a payment from `payer` with this `line`, and with this `message` if that is at hand.
-    pub fn fit(&self, directory: &Directory, payer: &str, line: &Line, message: Option<&Summary>) -> bool {
+    fn fit(&self, directory: &Directory, payer: &str, line: &Line, message: Option<&Summary>) -> bool {
         let has_tag = self.tags(directory, payer).iter().any(|tag| Some(tag.0) == line.detail.tag);
         // Under another bank's tag, only the message tells a branch from its head office.
         let is_payers = match message.filter(|_| self.uetr.is_none()) {
@@ -30,13 +31,14 @@ impl Ids {
     }
 }
 
-impl Mention {
+#[easy_ext::ext(MentionAgreement)]
+pub impl Mention {
     fn banks(&self) -> impl Iterator<Item = &String> {
         [&self.sender, &self.receiver, &self.debtor_agent].into_iter().flatten()
     }
 
     /// All those that the payment may have.
-    pub fn identities(&self, directory: &Directory) -> Vec<Identity> {
+    fn identities(&self, directory: &Directory) -> Vec<Identity> {
         let Ids { uetr, transaction, instruction, .. } = &self.ids;
         let mut all = Vec::new();
         for tag in self.banks().flat_map(|bank| self.ids.tags(directory, bank)).chain(*uetr) {
@@ -56,18 +58,18 @@ impl Mention {
     }
 
     /// Whether its agents may be the `first` party, writing to the `second`.
-    pub fn may_go(&self, directory: &Directory, first: Party, second: Party) -> bool {
+    fn may_go(&self, directory: &Directory, first: Party, second: Party) -> bool {
         let allows = |bank: &Option<String>, party: Party| bank.is_none() || party.is_named(directory, bank);
         allows(&self.sender, first) && allows(&self.receiver, second)
     }
 
     /// Whether an enquiry may be the payer's. One about a return may name the banks of its original.
-    pub fn may_be_payers(&self, directory: &Directory, [from, to]: [Party; 2]) -> bool {
+    fn may_be_payers(&self, directory: &Directory, [from, to]: [Party; 2]) -> bool {
         self.may_go(directory, from, to) || self.about == About::Return && self.may_go(directory, to, from)
     }
 
     /// Whether an enquiry says that it is the payee's. One that merely goes to the payer looks like one about a payment to it.
-    pub fn is_payees(&self, directory: &Directory, [from, to]: [Party; 2]) -> bool {
+    fn is_payees(&self, directory: &Directory, [from, to]: [Party; 2]) -> bool {
         let Self { sender, receiver, debtor_agent, creditor_agent, .. } = self;
         let roles = match self.about {
             About::Return if sender.is_some() => &[(sender, from)][..],
@@ -79,7 +81,7 @@ impl Mention {
     }
 
     /// Compares what can be compared with a line alone, apart from the agents.
-    pub fn fits(&self, line @ Line { transfer, detail }: &Line, identity: Identity) -> bool {
+    fn fits(&self, line @ Line { transfer, detail }: &Line, identity: Identity) -> bool {
         let is_kind = match self.about {
             About::Unnamed | About::Return => true,
             About::Instant => matches!(detail.operation, Operation::Hold { .. }),
@@ -89,25 +91,25 @@ impl Mention {
         is_kind && identity.is_of(line) && may_be(self.ids.reference(), &transfer.reference)
     }
 
-    pub fn fits_money(&self, amount: u64, unit: Unit) -> bool {
+    fn fits_money(&self, amount: u64, unit: Unit) -> bool {
         self.currency.as_ref().is_none_or(|code| code == unit.code())
             && self.amount.is_none_or(|named| unit.minor_units(named) == Ok(amount))
     }
 
     /// Whether a line without a UETR has the tag of a bank that is named.
-    pub fn fits_tag(&self, directory: &Directory, line: &Line, message: Option<&Summary>) -> bool {
+    fn fits_tag(&self, directory: &Directory, line: &Line, message: Option<&Summary>) -> bool {
         self.ids.uetr.is_some() || self.banks().any(|bank| self.ids.fit(directory, bank, line, message))
     }
 
     /// Whether it gives an id that only a payment's message has, and not its line.
-    pub fn needs_message(&self) -> bool {
+    fn needs_message(&self) -> bool {
         let is_given = |id: &str| !["", NOT_PROVIDED].contains(&id);
         self.about != About::Return
             && (is_given(&self.ids.instruction) || self.ids.uetr.is_some() && is_given(&self.ids.transaction))
     }
 
     /// Compares the rest, as far as the adapter has the line's message.
-    pub fn fits_message(&self, directory: &Directory, evidence: &Evidence) -> bool {
+    fn fits_message(&self, directory: &Directory, evidence: &Evidence) -> bool {
         let (line, message, parties) =
             (&evidence.booked.line, evidence.message.as_ref(), evidence.parties(directory));
         let Self { ids, origin, sender, receiver, .. } = self;

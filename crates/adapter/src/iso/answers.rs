@@ -1,12 +1,13 @@
 //! The payee's pacs.002.
 
 use switchyard_client::HoldAnswer;
+use switchyard_iso20022::acceptance::accepts;
+use switchyard_iso20022::mention::{About, Mention};
 
-use super::acceptance::accepts;
-use super::mention::{About, Mention};
+use super::agreement::MentionAgreement;
 use super::parties::Party;
-use super::search::another_payment;
-use super::status::Status;
+use super::search::{MentionSearch, another_payment};
+use super::status::{Status, StatusOf};
 use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::money::Unit;

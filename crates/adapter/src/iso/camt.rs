@@ -1,10 +1,11 @@
 //! Writes camt.053 and camt.054. They list only debits and credits, since a hold books nothing.
 
-use switchyard_client::{Row, now};
+use switchyard_client::Row;
+use switchyard_iso20022::message::Ids;
+use switchyard_iso20022::xml::Writer;
 use switchyard_types::{AccountId, EffectKind, Line};
 
-use super::message::Ids;
-use super::xml::Writer;
+use super::status::{write_amount, write_header};
 use crate::books::booked::Booked;
 use crate::books::labels::Placings;
 use crate::books::statement::Statement;
@@ -138,22 +139,6 @@ pub fn notification(account: AccountId, unit: Unit, rows: &[Row], ids: &[Option<
             rows.iter().zip(ids).for_each(|(row, ids)| write_entry(row, ids.as_ref(), unit, out));
         });
     })
-}
-
-/// Returns the new message's id.
-pub fn write_header(out: &mut Writer) -> String {
-    let id = hex::encode(rand::random::<[u8; 16]>());
-    out.nest("GrpHdr", |out| {
-        out.leaf("MsgId", &id);
-        out.leaf("CreDtTm", &time::show(now()));
-    });
-    id
-}
-
-pub fn write_amount(element: &str, amount: u64, unit: Unit, out: &mut Writer) {
-    out.open(element, [("Ccy", unit.code())]);
-    out.text(&unit.show(amount));
-    out.close(element);
 }
 
 fn write_account(account: AccountId, unit: Unit, out: &mut Writer) {

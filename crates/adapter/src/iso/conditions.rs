@@ -1,10 +1,11 @@
 //! Holds a message's [`Terms`] against the clock, the directory and the books.
 
 use switchyard_client::now;
+use switchyard_iso20022::fault::Fault;
+use switchyard_iso20022::message::{Form, Instruction};
+use switchyard_iso20022::terms::Terms;
 use switchyard_types::{AccountId, Timestamp};
 
-use super::message::{Form, Instruction};
-use super::terms::Terms;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::money::Unit;
@@ -13,9 +14,10 @@ use crate::service::Adapter;
 use crate::tag::Tag;
 
 impl Adapter {
-    pub(super) fn require_met<'a>(&self, terms: &'a Result<Terms>) -> Result<&'a Terms> {
+    pub(super) fn require_met<'a>(&self, terms: &'a Result<Terms, Fault>) -> Result<&'a Terms> {
         let terms = terms.as_ref().map_err(Clone::clone)?;
-        terms.require_met(now(), self.client.network().genesis.test.is_some()).map(|()| terms)
+        terms.require_met(now(), self.client.network().genesis.test.is_some())?;
+        Ok(terms)
     }
 
     /// No block that is dated later may pay it.

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use switchyard_iso20022::message::{self, Instruction, Message, Origin};
+use switchyard_iso20022::xml::Rules;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
-use super::message::{self, Instruction, Message, Origin};
-use super::xml::Rules;
 use crate::problem::{Kind, Result};
 
 /// A message of up to this length takes less time than its payment, so it is decoded at once.
@@ -38,7 +38,7 @@ impl Decoder {
         let decode = move || {
             let mut origin = Origin::default();
             let message = message::decode(bytes.as_ref(), rules, &mut origin);
-            (origin, message)
+            (origin, message.map_err(Into::into))
         };
         if is_short {
             return decode();

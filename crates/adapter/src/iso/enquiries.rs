@@ -1,13 +1,14 @@
 //! A pacs.028 of either party.
 
 use futures_util::future::try_join_all;
+use switchyard_iso20022::mention::{About, Mention};
 use switchyard_types::AccountId;
 
+use super::agreement::MentionAgreement;
 use super::keys::Identity;
-use super::mention::{About, Mention};
 use super::parties::{Evidence, Party};
-use super::search::{CANDIDATES_MAX, another_payment};
-use super::status::Status;
+use super::search::{CANDIDATES_MAX, MentionSearch, another_payment};
+use super::status::{Status, StatusOf};
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::payment::{Payment, State};

@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use switchyard_iso20022::message::Instruction;
 use switchyard_types::*;
 
 use super::inbox::{Change, Letter};
-use super::message::Instruction;
+use super::keys::SummaryKeys;
+use super::outgoing::InstructionLine;
 use super::standing::{Proved, generation_at};
 use crate::books::booked::Booked;
 use crate::books::index::Index;

@@ -5,11 +5,11 @@
 
 use std::collections::HashMap;
 
-use switchyard_types::Line;
+use switchyard_iso20022::message::{Form, Ids, Instruction};
+use switchyard_iso20022::summary::Summary;
+use switchyard_types::{AccountId, Line};
 
 use super::directory::{Bank, Directory};
-use super::message::{Form, Ids, Instruction};
-use super::summary::Summary;
 use crate::problem::Result;
 use crate::tag::Tag;
 
@@ -26,20 +26,21 @@ impl Identity {
     }
 }
 
-impl Ids {
+#[easy_ext::ext(IdsKeys)]
+pub impl Ids {
     fn tag_under(&self, bic: &str) -> Tag {
         let parts = [bic.as_bytes(), self.transaction.as_bytes()];
         self.uetr.unwrap_or_else(|| Tag::derive("switchyard adapter 1 transaction", &parts))
     }
 
     /// The tags that a payment from `payer` may have. The first is that of its permanent id, if it is listed.
-    pub fn tags(&self, directory: &Directory, payer: &str) -> Vec<Tag> {
+    fn tags(&self, directory: &Directory, payer: &str) -> Vec<Tag> {
         let bics = || directory.bearers(payer).into_iter().flat_map(|bank| &bank.history.bics);
         self.uetr.map_or_else(|| bics().map(|bic| self.tag_under(bic)).collect(), |uetr| vec![uetr])
     }
 
     /// Whether the line has a tag of the very bank that `payer` stands for today.
-    pub fn has_own_tag(&self, directory: &Directory, payer: &str, line: &Line) -> bool {
+    fn has_own_tag(&self, directory: &Directory, payer: &str, line: &Line) -> bool {
         let is_its = |tag: Tag| line.detail.tag == Some(tag.0);
         let has_it = |bank: &Bank| bank.history.bics.iter().any(|bic| is_its(self.tag_under(bic)));
         self.uetr.map_or_else(|| directory.bank(payer).is_ok_and(has_it), is_its)
@@ -50,19 +51,26 @@ pub fn return_key(original: Tag, id: &str) -> Tag {
     Tag::derive("switchyard adapter 1 return", &[&original.0, id.as_bytes()])
 }
 
-impl Summary {
+#[easy_ext::ext(SummaryKeys)]
+pub impl Summary {
     /// That of a new pacs.008 or pacs.009. Before version 5, an adapter of release 0.8.0 may know only today's BIC.
-    pub fn new_identity(&self, directory: &Directory, is_version_5: bool) -> Result<Identity> {
+    fn new_identity(&self, directory: &Directory, is_version_5: bool) -> Result<Identity> {
         let bank = directory.bank(&self.payer)?;
         Ok(self.identity(self.ids.tag_under(if is_version_5 { bank.history.id() } else { &bank.bic })))
     }
 
-    /// In the order of [`Ids::tags`].
-    pub fn identities(&self, directory: &Directory) -> Vec<Identity> {
+    /// Those of its payer and of its payee.
+    fn accounts(&self, directory: &Directory) -> Result<[AccountId; 2]> {
+        let account = |bank| directory.account(bank, &self.currency);
+        Ok([account(&self.payer)?, account(&self.payee)?])
+    }
+
+    /// In the order of [`IdsKeys::tags`].
+    fn identities(&self, directory: &Directory) -> Vec<Identity> {
         self.ids.tags(directory, self.first_payer()).into_iter().map(|tag| self.identity(tag)).collect()
     }
 
-    pub fn identity(&self, tag: Tag) -> Identity {
+    fn identity(&self, tag: Tag) -> Identity {
         match &self.form {
             Form::Return(id) => Identity { key: return_key(tag, id), original: Some(tag) },
             _ => Identity { key: tag, original: None },
@@ -70,7 +78,7 @@ impl Summary {
     }
 
     /// The bank that has chosen its ids.
-    pub fn first_payer(&self) -> &str {
+    fn first_payer(&self) -> &str {
         if matches!(self.form, Form::Return(_)) { &self.payee } else { &self.payer }
     }
 }

@@ -1,26 +1,19 @@
 //! ISO 20022. The ledger carries a payment's amount, its UETR and the salted digest of its message. The message itself goes
 //! from the payer's adapter to the payee's, with the receipt of that line.
 
-mod acceptance;
 mod agreement;
 mod answers;
 mod camt;
 mod conditions;
-mod copy;
 mod courier;
-mod date;
 mod decoder;
 mod directory;
-mod elements;
 mod enquiries;
-mod frame;
 mod inbox;
 mod incoming;
 mod interrupted;
 mod keys;
 mod letters;
-mod mention;
-mod message;
 mod mirror;
 mod notices;
 mod old_peers;
@@ -38,24 +31,17 @@ mod salts;
 mod search;
 mod standing;
 mod status;
-mod summary;
-mod terms;
-#[cfg(test)]
-mod terms_tests;
-#[cfg(test)]
-mod tests;
 mod turns;
-mod xml;
 
 use std::path::Path;
 
 use borsh::BorshSerialize;
 use switchyard_client::{FileError, key_file};
+use switchyard_iso20022::message::{Form, Instruction};
 use switchyard_types::{AccountId, encode};
 
 pub use self::courier::check_posted_address;
 pub use self::directory::{enrolment_orders, export_directory};
-use self::message::{Form, Instruction};
 pub use self::routes::routes;
 use crate::books::booked::Booked;
 use crate::config::Config;

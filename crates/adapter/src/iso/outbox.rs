@@ -7,11 +7,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, params};
 use switchyard_client::FileError;
+use switchyard_iso20022::summary::Summary;
 use switchyard_types::{Digest, Timestamp, encode};
 use tokio::sync::watch;
 
 use super::mirror::LIST_BYTES_AMPLE;
-use super::summary::Summary;
 use crate::books::booked::Booked;
 use crate::config::{DAY, HISTORY_DAYS};
 use crate::database::{self, Ages, Readers, Writer, decode};

@@ -6,18 +6,17 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use switchyard_client::{Confirmation, now};
-use switchyard_types::limits::REFERENCE_BYTES_MAX;
+use switchyard_iso20022::message::{Form, Instruction};
+use switchyard_iso20022::summary::Summary;
 use switchyard_types::*;
 use tokio::time::{Instant, timeout};
 
 use super::courier::Courier;
 use super::incoming::{Delivery, Redelivery};
-use super::keys::Identity;
-use super::message::{Form, Ids, Instruction};
+use super::keys::{Identity, SummaryKeys};
 use super::outbox::Sent;
 use super::repeats::Precedents;
 use super::status::Status;
-use super::summary::Summary;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::books::proof::Proof;
@@ -35,22 +34,10 @@ pub const DELIVERY_WAIT: Duration = Duration::from_secs(5);
 const UNDELIVERED: &str =
     "undelivered: the payee's adapter has not taken the message yet. It can ask for it for five days.";
 
-impl Ids {
-    /// Whether a longer `EndToEndId` gives this `reference`. The id has up to 35 characters, and the reference as many bytes.
-    pub fn may_be_cut(reference: &str) -> bool {
-        reference.chars().count() < REFERENCE_BYTES_MAX
-            && reference.len() + char::MAX.len_utf8() > REFERENCE_BYTES_MAX
-    }
-
-    /// As much of the `EndToEndId` as a line has room for.
-    pub fn reference(&self) -> &str {
-        &self.end_to_end[..self.end_to_end.floor_char_boundary(REFERENCE_BYTES_MAX)]
-    }
-}
-
-impl Instruction {
+#[easy_ext::ext(InstructionLine)]
+pub impl Instruction {
     /// The line that pays it. The payee's adapter works that out too, and compares it with the receipt's.
-    pub fn line(
+    fn line(
         &self,
         [from, to]: [AccountId; 2],
         Identity { key, original }: Identity,

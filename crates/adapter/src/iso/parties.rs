@@ -1,10 +1,10 @@
 //! The banks of a line. Its accounts show them, unless banks have shared one. Its message then tells those apart.
 
 use switchyard_client::now;
+use switchyard_iso20022::summary::Summary;
 use switchyard_types::{AccountId, Transfer};
 
 use super::directory::Directory;
-use super::summary::Summary;
 use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::problem::Result;

@@ -8,12 +8,12 @@ use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use switchyard_iso20022::summary::Summary;
 use switchyard_types::encode;
 use tokio::time::timeout;
 
 use super::courier::{Courier, RECALLED_PATH, SUMMARY_PATH, Silence};
 use super::outgoing::DELIVERY_WAIT;
-use super::summary::Summary;
 use crate::books::booked::Booked;
 use crate::http::Holder;
 use crate::paying::mark;

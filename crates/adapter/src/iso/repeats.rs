@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use switchyard_iso20022::message::{Form, Ids, Instruction};
 use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::{AccountId, Height, Operation};
 
-use super::message::{Form, Ids, Instruction};
+use super::keys::{IdsKeys, SummaryKeys};
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::payment::Payment;

@@ -1,10 +1,11 @@
 //! Finds the payment that a pacs.004 returns. Either bank may have got another account since.
 
+use switchyard_iso20022::summary::Summary;
 use switchyard_types::AccountId;
 
-use super::keys::Identity;
+use super::agreement::IdsAgreement;
+use super::keys::{Identity, SummaryKeys};
 use super::parties::{Evidence, Party};
-use super::summary::Summary;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::problem::{Kind, Result, require};

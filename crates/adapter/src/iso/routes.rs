@@ -10,25 +10,25 @@ use axum::routing::post;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::future::join_all;
+use switchyard_iso20022::acceptance::refuse_disputed;
+use switchyard_iso20022::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
+use switchyard_iso20022::frame::FRAME_BYTES_MAX;
+use switchyard_iso20022::mention::Mention;
+use switchyard_iso20022::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
+use switchyard_iso20022::xml::Rules;
 use switchyard_types::{AccountId, encode};
 use tokio::spawn;
 use utoipa_axum::routes;
 
-use super::acceptance::refuse_disputed;
-use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
 use super::courier::{
     DELIVERY_PATH, DELIVERY_TYPE, KEY_CHECK_PATH, MIRROR_PATH, NOTICE_PATH, RECALL_PATH, RECALLED_PATH,
     REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
 };
-use super::frame::FRAME_BYTES_MAX;
 use super::keys::{Twin, twins};
-use super::mention::Mention;
-use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
 use super::notices::routes as notices;
 use super::old_peers::{BICS_PATH, OWNERSHIP_PATH};
 use super::recall::Copy;
-use super::status::{self, Status, Transaction};
-use super::xml::Rules;
+use super::status::{self, Status, StatusOf, Transaction};
 use super::{camt, letters, mirror};
 use crate::caller::Caller;
 use crate::http::{BodyRule, Error, Farewell, Holder, Path, Query, Routes, Shared, Visit};
@@ -94,7 +94,8 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
         {
             return reject_whole(&origin, problem);
         }
-        refuse_disputed(all, &adapter.iso.directory());
+        let directory = adapter.iso.directory();
+        refuse_disputed(all, |name| directory.bank(name).ok().map(|bank| &*bank.bic));
     }
     // Each has a task of its own, so that its message is delivered even if the caller hangs up.
     let (is_payment, are_answers) =

@@ -1,8 +1,9 @@
 //! A line shows its message only under the salt with which it was paid. This adapter may have another by now, or be a standby that
 //! was given another. So a line with another digest is another message's only if something else shows that.
 
+use switchyard_iso20022::message::{Form, Instruction};
+
 use super::Iso;
-use super::message::{Form, Instruction};
 use crate::books::booked::Booked;
 use crate::paying::mark;
 use crate::problem::{Result, require};

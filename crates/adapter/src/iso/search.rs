@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use switchyard_iso20022::mention::Mention;
 use switchyard_types::{Line, Transfer};
 
-use super::mention::Mention;
+use super::agreement::MentionAgreement;
 use super::parties::Evidence;
 use crate::books::booked::Booked;
 use crate::books::index::{Among, Index};
@@ -48,9 +49,10 @@ impl Index {
     }
 }
 
-impl Mention {
+#[easy_ext::ext(MentionSearch)]
+pub impl Mention {
     /// The chain lacks the `TxId` of a payment that has a UETR, so to find nothing by a `TxId` does not show that it is `missing`.
-    pub fn unknown(&self, missing: Problem) -> Problem {
+    fn unknown(&self, missing: Problem) -> Problem {
         match self.ids.uetr {
             Some(_) => missing,
             None => Kind::Incomplete

@@ -97,7 +97,7 @@ pub async fn accept_hold(
     Path(id): Path<String>,
     Json(Acceptance { amount }): Json<Acceptance>,
 ) -> Result<(StatusCode, Json<Hold>)> {
-    let accept = |unit: Unit| amount.map(|amount| unit.parse(&amount)).transpose().map(HoldAnswer::Accept);
+    let accept = |unit: Unit| Ok(HoldAnswer::Accept(amount.map(|amount| unit.parse(&amount)).transpose()?));
     adapter.in_time(answer(&adapter, &caller, &id, accept)).await
 }
 

@@ -2,7 +2,6 @@
 //!
 //! No line on the chain vouches for it, so the sender's adapter [signs](signing) it, once it has checked that its caller acts for that bank.
 
-mod message;
 pub(super) mod routes;
 mod signing;
 mod store;
@@ -14,20 +13,20 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_client::FileError;
+use switchyard_iso20022::message::Message;
+use switchyard_iso20022::notice::Notice;
+use switchyard_iso20022::xml::Rules;
 use switchyard_types::{AccountId, Digest, encode};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub use self::message::{Notice, Sort};
 use self::signing::Signing;
 use self::store::Store;
 pub use self::store::{Cursor, Row};
 use self::store::{Kept, State};
 use super::courier::{Courier, NOTICE_PATH};
 use super::directory::Bank;
-use super::message::Message;
 use super::outgoing::DELIVERY_WAIT;
-use super::xml::Rules;
 use crate::books::booked::Booked;
 use crate::books::index::{Among, Index};
 use crate::books::payment;
@@ -54,10 +53,10 @@ impl Notices {
     }
 }
 
-impl Notice {
-    fn kept_for(&self, account: AccountId) -> Kept {
-        let digest = Digest(blake3::derive_key("switchyard adapter 1 notice", self.text.as_bytes()));
-        Kept { digest, account, tag: self.uetr, message: self.text.clone(), evidence: None }
+impl Kept {
+    fn of(notice: &Notice, account: AccountId) -> Self {
+        let digest = Digest(blake3::derive_key("switchyard adapter 1 notice", notice.text.as_bytes()));
+        Self { digest, account, tag: notice.uetr, message: notice.text.clone(), evidence: None }
     }
 }
 
@@ -66,11 +65,11 @@ impl Adapter {
     pub(super) async fn send_notice(self: &Arc<Self>, caller: &Caller, notice: &Notice) -> Result<bool> {
         caller.require_payer()?;
         self.tenure().await?;
-        let kept = notice.kept_for(self.party_to(caller, notice, &notice.sender).await?);
+        let kept = Kept::of(notice, self.party_to(caller, notice, &notice.sender).await?);
         self.present_key(kept.account).await?;
         // A bank that cannot be reached now gets it later.
         self.courier_to(&notice.receiver).err().filter(|its| its.kind.is_refusal()).map_or(Ok(()), Err)?;
-        self.keep_notice(notice.kept_for(kept.account), State::Unsent).await?;
+        self.keep_notice(Kept::of(notice, kept.account), State::Unsent).await?;
         let mut verdict = self.carry(kept);
         let is_taken =
             timeout(DELIVERY_WAIT, verdict.wait_for(Option::is_some)).await.ok().and_then(|its| *its.ok()?);
@@ -86,7 +85,7 @@ impl Adapter {
         self.require_active()?;
         let notice = self.read_notice(text).await?;
         let mut kept =
-            notice.kept_for(self.party_to(&Caller::of_all_accounts(), &notice, &notice.receiver).await?);
+            Kept::of(&notice, self.party_to(&Caller::of_all_accounts(), &notice, &notice.receiver).await?);
         kept.evidence = Some(self.check_signing(signing, &notice.sender, kept.digest).await?);
         self.keep_notice(kept, State::Received).await
     }

@@ -1,15 +1,14 @@
 use switchyard_types::Timestamp;
 
-use super::acceptance::{accepts, refuse_disputed};
-use super::directory::Directory;
-use super::message::{Message, Origin, decode};
-use super::terms::Terms;
-use super::xml::{DECLARATION, Rules};
-use crate::problem::Result;
+use crate::acceptance::{accepts, refuse_disputed};
+use crate::fault::Result;
+use crate::message::{Message, Origin, decode};
+use crate::terms::Terms;
+use crate::xml::{DECLARATION, Rules};
 
-const PAYMENT: &str = include_str!("../../samples/pacs.008.xml");
-const RETURN: &str = include_str!("../../samples/pacs.004.xml");
-const ANSWER: &str = include_str!("../../samples/pacs.002.xml");
+const PAYMENT: &str = include_str!("../../adapter/samples/pacs.008.xml");
+const RETURN: &str = include_str!("../../adapter/samples/pacs.004.xml");
+const ANSWER: &str = include_str!("../../adapter/samples/pacs.002.xml");
 
 fn at(time: &str) -> Timestamp {
     Timestamp(time.parse::<jiff::Timestamp>().unwrap().as_microsecond().try_into().unwrap())
@@ -27,7 +26,7 @@ fn verdicts(message: &str) -> Vec<&'static str> {
         Message::Payments(all) => all.iter().map(|one| verdict(&one.terms)).collect(),
         Message::Notice(_) => unreachable!("a notice has no terms"),
         Message::Answers(mut all) | Message::Enquiries(mut all) => {
-            refuse_disputed(&mut all, &Directory::default());
+            refuse_disputed(&mut all, |_| None);
             all.iter().map(|one| if accepts(&one.status) { verdict(&one.terms) } else { "no" }).collect()
         }
     }

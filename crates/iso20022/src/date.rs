@@ -4,7 +4,7 @@ use jiff::fmt::temporal::Pieces;
 use jiff::tz::{Offset, TimeZone, offset};
 use switchyard_types::Timestamp;
 
-use crate::problem::{Kind, Result};
+use crate::fault::{Kind, Result};
 
 /// No place on earth is further ahead of UTC.
 const FOREMOST: Offset = offset(14);
@@ -15,6 +15,11 @@ pub struct SettlementDate {
     pub start: Timestamp,
     /// Anywhere on earth.
     pub earliest_start: Timestamp,
+}
+
+pub fn show(time: Timestamp) -> String {
+    let time = i64::try_from(time.0).ok().and_then(|time| jiff::Timestamp::from_microsecond(time).ok());
+    format!("{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
 }
 
 impl SettlementDate {

@@ -3,7 +3,7 @@
 use switchyard_types::Currency;
 use switchyard_types::limits::EXPONENT_MAX;
 
-use crate::problem::{Kind, Result, require};
+use crate::fault::{Kind, Result, require};
 
 const SCALE: u32 = EXPONENT_MAX as u32;
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use roxmltree::{NS_XML_URI, Node};
 
-use super::xml::{Writer, namespace_of, text_of};
-use crate::problem::{Result, require};
+use crate::fault::{Result, require};
+use crate::xml::{Writer, namespace_of, text_of};
 
 /// Of a transaction, and of each part of the [frame](super::frame). A character that has to be escaped counts as one byte.
 pub const PART_BYTES_MAX: usize = 64 << 10;

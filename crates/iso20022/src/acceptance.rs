@@ -2,13 +2,12 @@
 
 use std::collections::HashMap;
 
-use super::directory::Directory;
-use super::elements::{each_text, require_payable};
-use super::mention::{Mention, NOT_PROVIDED};
-use super::message::id;
-use super::terms::Heading;
-use super::xml::Element;
-use crate::problem::{Kind, Result, require};
+use crate::elements::{each_text, require_payable};
+use crate::fault::{Kind, Result, require};
+use crate::mention::{Mention, NOT_PROVIDED};
+use crate::message::id;
+use crate::terms::Heading;
+use crate::xml::Element;
 
 pub fn accepts(status: &str) -> bool {
     matches!(status, "ACCP" | "ACTC" | "ACSP" | "ACSC" | "ACCC" | "ACWP")
@@ -53,11 +52,13 @@ pub fn judge(root: Element, elements: &[Element], answers: &mut [Mention]) {
 }
 
 /// Refuses each acceptance whose payment another of the message's `answers` may mean without accepting it.
-pub fn refuse_disputed(answers: &mut [Mention], directory: &Directory) {
-    let banks = Vec::from_iter(answers.iter().map(|it| {
-        [&it.sender, &it.receiver, &it.debtor_agent]
-            .map(|name| directory.bank(name.as_ref()?).ok().map(|bank| &*bank.bic))
-    }));
+/// `bic_of` gives one name for all those of a bank.
+pub fn refuse_disputed<'a>(answers: &mut [Mention], bic_of: impl Fn(&str) -> Option<&'a str>) {
+    let banks = Vec::from_iter(
+        answers
+            .iter()
+            .map(|it| [&it.sender, &it.receiver, &it.debtor_agent].map(|name| bic_of(name.as_ref()?))),
+    );
     // One answer may leave out a bank that the other gives, or have its agents the other way round.
     let have_other_banks = |ours: [Option<&str>; 3], theirs: [Option<&str>; 3]| {
         let differ = |(a, b): (&Option<_>, &Option<_>)| {

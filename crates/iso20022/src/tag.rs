@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::{Digest, LineDetail, Operation};
 use uuid::Uuid;
 
-use crate::problem::{Result, require};
+use crate::fault::{Result, require};
 
 const KEY_BYTES_MAX: usize = 200;
 

@@ -1,8 +1,8 @@
 //! The elements and codes that decide whether money moves. `docs/reference/iso-elements.md` says what is done with each.
 //! An element that is not listed here may be a condition of a later version, or a misspelt one, so it stops the payment.
 
-use super::xml::{Element, namespace_of, text_of};
-use crate::problem::{Result, require};
+use crate::fault::{Result, require};
+use crate::xml::{Element, namespace_of, text_of};
 
 const ROOT: &str = "GrpHdr CdtTrfTxInf TxInf TxInfAndSts OrgnlGrpInf OrgnlGrpInfAndSts SplmtryData";
 const GROUP_HEADER: &str = "MsgId CreDtTm XpryDtTm Authstn BtchBookg NbOfTxs CtrlSum GrpRtr TtlIntrBkSttlmAmt \

@@ -2,9 +2,9 @@
 
 use roxmltree::Node;
 
-use super::copy::{PART_BYTES_MAX, Part, essence};
-use super::xml::{DECLARATION, Rules, namespace_of};
-use crate::problem::{Result, require};
+use crate::copy::{PART_BYTES_MAX, Part, essence};
+use crate::fault::{Result, require};
+use crate::xml::{DECLARATION, Rules, namespace_of};
 
 pub const FRAME_BYTES_MAX: usize = 2 * PART_BYTES_MAX;
 /// They would tell a payee of the payments to others.

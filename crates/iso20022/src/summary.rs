@@ -1,11 +1,9 @@
 //! What adapters compare of a message. It has no customer's name or account, so the payer of a pacs.008 keeps nothing else.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::{AccountId, Digest, LineDetail, encode};
+use switchyard_types::{Digest, LineDetail, encode};
 
-use super::directory::Directory;
-use super::message::{Form, Ids, Instruction};
-use crate::problem::Result;
+use crate::message::{Form, Ids, Instruction};
 use crate::tag::Tag;
 
 /// It is stored and sent in Borsh, and digests cover it, so its fields must never change.
@@ -41,12 +39,6 @@ impl Summary {
     pub fn has_transaction_of(&self, other: &Self) -> bool {
         (&self.form, &self.payer, &self.payee, self.essence_hash)
             == (&other.form, &other.payer, &other.payee, other.essence_hash)
-    }
-
-    /// Those of its payer and of its payee.
-    pub fn accounts(&self, directory: &Directory) -> Result<[AccountId; 2]> {
-        let account = |bank| directory.account(bank, &self.currency);
-        Ok([account(&self.payer)?, account(&self.payee)?])
     }
 }
 

@@ -1,10 +1,10 @@
 //! Reads what the adapter must know of a notice. The rest is for the bank that gets it.
 
-use crate::iso::message::{Origin, agent, currency, id};
-use crate::iso::xml::{Element, Rules};
+use crate::fault::{Kind, Result, require};
+use crate::message::{Origin, agent, currency, id};
 use crate::money::Decimal;
-use crate::problem::{Kind, Result, require};
 use crate::tag::Tag;
+use crate::xml::{Element, Rules};
 
 pub const NOTICE_BYTES_MAX: usize = 64 << 10;
 

@@ -3,14 +3,14 @@
 use jiff::tz::Offset;
 use switchyard_types::Timestamp;
 
-use super::date::{SettlementDate, moments, zone_of};
-use super::elements::{each_text, require_known_parts, require_payable};
-use super::frame::application_header;
-use super::mention::About;
-use super::message::{agent, clearing_id, currency, id};
-use super::xml::{Element, Rules};
+use crate::date::{SettlementDate, moments, zone_of};
+use crate::elements::{each_text, require_known_parts, require_payable};
+use crate::fault::{Kind, Result, require};
+use crate::frame::application_header;
+use crate::mention::About;
+use crate::message::{agent, clearing_id, currency, id};
 use crate::money::Decimal;
-use crate::problem::{Kind, Result, require};
+use crate::xml::{Element, Rules};
 
 const ROLES: [&str; 2] = ["InstgAgt", "InstdAgt"];
 /// These show that the chain has a bank which is nearer than the one that would stand in for each role.

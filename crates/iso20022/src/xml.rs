@@ -6,7 +6,7 @@ use quick_xml::events::Event;
 use quick_xml::name::PrefixDeclaration;
 use roxmltree::{Document, Node, ParsingOptions};
 
-use crate::problem::{Kind, Result, require};
+use crate::fault::{Kind, Result, require};
 
 const DEPTH_MAX: usize = 32;
 const NODES_MAX: u32 = 500_000;

@@ -2,18 +2,18 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::message::{Instruction, Message, Origin, decode};
-use super::status::{Status, Transaction, report};
-use super::xml::{self, Rules, Writer};
-use crate::problem::Result;
+use crate::fault::Result;
+use crate::message::{Instruction, Message, Origin, decode};
+use crate::status::{Status, Transaction, report};
+use crate::xml::{self, Rules, Writer};
 
-const PAYMENT: &str = include_str!("../../samples/pacs.008.xml");
+const PAYMENT: &str = include_str!("../../adapter/samples/pacs.008.xml");
 const SAMPLES: [&str; 5] = [
     PAYMENT,
-    include_str!("../../samples/pacs.009.xml"),
-    include_str!("../../samples/pacs.004.xml"),
-    include_str!("../../samples/pacs.028.xml"),
-    include_str!("../../samples/pacs.002.xml"),
+    include_str!("../../adapter/samples/pacs.009.xml"),
+    include_str!("../../adapter/samples/pacs.004.xml"),
+    include_str!("../../adapter/samples/pacs.028.xml"),
+    include_str!("../../adapter/samples/pacs.002.xml"),
 ];
 
 fn payments(message: impl AsRef<[u8]>) -> Result<Vec<Instruction>> {
@@ -143,7 +143,11 @@ fn a_damaged_message_is_refused_in_good_xml_or_reaches_the_payee_unchanged() {
                 report(&origin, &Status::default(), &[one])
             }
             Ok(_) => continue,
-            Err(problem) => report(&origin, &Status::of_unpaid(problem), &[]),
+            Err(problem) => report(
+                &origin,
+                &Status { code: "RJCT", notes: vec![problem.message], ..Status::default() },
+                &[],
+            ),
         };
         xml::parse(&reply, Rules::Present).unwrap();
     }
@@ -203,7 +207,7 @@ fn sound_messages_within_the_limits_are_read() {
 fn a_date_begins_in_its_own_zone() {
     let start = |date: &str, creation| {
         let dated = PAYMENT.replace("<ChrgBr>", &format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><ChrgBr>"));
-        crate::time::show(payments(dated.replace(":00Z", creation)).unwrap()[0].date.unwrap().start)
+        crate::date::show(payments(dated.replace(":00Z", creation)).unwrap()[0].date.unwrap().start)
     };
     assert_eq!(start("2027-01-05Z", ":00+14:00"), "2027-01-05T00:00:00.000000Z");
     assert_eq!(start("2027-01-05-05:00", ":00Z"), "2027-01-05T05:00:00.000000Z");

@@ -5,18 +5,19 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use roxmltree::Node;
+use switchyard_types::limits::REFERENCE_BYTES_MAX;
 
-use super::copy::{ESCAPE_BYTES_MAX, Part, essence};
-use super::date::{SettlementDate, zone_of};
-use super::frame::{Frame, TOTALS};
-use super::mention::{Mention, mentions};
-use super::notices::{Notice, Sort};
-use super::summary::Summary;
-use super::terms::{Heading, Terms};
-use super::xml::{self, Element, Rules};
+use crate::copy::{ESCAPE_BYTES_MAX, Part, essence};
+use crate::date::{SettlementDate, zone_of};
+use crate::fault::{Kind, Result, require};
+use crate::frame::{Frame, TOTALS};
+use crate::mention::{Mention, mentions};
 use crate::money::Decimal;
-use crate::problem::{Kind, Result, require};
+use crate::notice::{Notice, Sort};
+use crate::summary::Summary;
 use crate::tag::Tag;
+use crate::terms::{Heading, Terms};
+use crate::xml::{self, Element, Rules};
 
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 const TRANSACTIONS_MAX: usize = 2_000;
@@ -56,6 +57,19 @@ pub struct Ids {
     pub end_to_end: String,
     pub transaction: String,
     pub uetr: Option<Tag>,
+}
+
+impl Ids {
+    /// Whether a longer `EndToEndId` gives this `reference`. The id has up to 35 characters, and the reference as many bytes.
+    pub fn may_be_cut(reference: &str) -> bool {
+        reference.chars().count() < REFERENCE_BYTES_MAX
+            && reference.len() + char::MAX.len_utf8() > REFERENCE_BYTES_MAX
+    }
+
+    /// As much of the `EndToEndId` as a line has room for.
+    pub fn reference(&self) -> &str {
+        &self.end_to_end[..self.end_to_end.floor_char_boundary(REFERENCE_BYTES_MAX)]
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 
-use super::acceptance;
-use super::message::{Ids, Origin, Role, agent, currency, id, ids, transactions};
-use super::terms::Terms;
-use super::xml::{Element, Rules};
+use crate::acceptance;
+use crate::fault::Result;
+use crate::message::{Ids, Origin, Role, agent, currency, id, ids, transactions};
 use crate::money::Decimal;
-use crate::problem::Result;
+use crate::terms::Terms;
+use crate::xml::{Element, Rules};
 
 /// What ISO has a sender write for an id that it does not have.
 pub const NOT_PROVIDED: &str = "NOTPROVIDED";
