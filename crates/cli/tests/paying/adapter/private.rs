@@ -160,3 +160,18 @@ fn a_bank_with_a_new_sponsor_pays_on_once_its_first_has_retired() {
     assert_eq!(a.pay("after", &order(4, 3, "0.01")).json(200)["repeat"], true);
     assert_eq!(net.folder.run("transfer --from 9 --to 3 --amount 1").json["status"], "frozen");
 }
+
+#[test]
+fn a_bank_takes_a_recall_although_it_may_not_read_its_senders_account() {
+    let net = overseen(start_net(FormatVersion::NEWEST));
+    let folder = &net.folder;
+    enrol(folder, A, 1, NOWHERE);
+    enrol(folder, B, 2, NOWHERE);
+    let (a, b) = (start(folder, A, "a", 1, ""), start(folder, B, "b", 2, ""));
+    [&a, &b].iter().for_each(|its| await_status(its, 200));
+    expect(&send(&a, &pacs_009(A, B, &uetr(0))), SETTLED);
+    let recall = std::fs::read_to_string("../adapter/samples/camt.056.xml").unwrap().replace("10.50", "5.00");
+    expect(&send(&a, &recall), "<StsCd>");
+    let by = b.get("/v1/iso20022/notices?wait=60").json(200)["notices"][0]["signed_by"].take();
+    assert!(by["account"] == 1 && by["height"].is_null(), "{by}");
+}
