@@ -27,4 +27,5 @@ Notices keep no cursor across adapters, so a bank reads them again and knows the
 
 At first any superseded adapter copied too. One that its operator has merely replaced would then push its messages into its successor's folder, so it now takes `--standby`.
 
-The checker's `--short --standby` failed over five times under load, and then through a loss, and broke none of 76 promises. On a machine with a load of 150, the promotions took 0.3 to 2.0 s.
+The checker's `--short --standby` failed over five times under load, and then through a loss, and broke none of 76 promises. On a machine with a load of 150, the promotions took 0.3 to 2.0 s. That build copied only once an adapter had paid.
+A run of 110 s on the final build, with eight failovers among random faults, broke none of 68. Its promotions took 60 to 110 ms.
