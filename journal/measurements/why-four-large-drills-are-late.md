@@ -72,3 +72,19 @@ The drill sends everything through one client. At about 17 s its backlog passed 
 ## What is not known
 
 `pbft-mix` was not traced. Its record has the same shape as that of `pbft-crashes`.
+
+## Six drills under a late build of 0.9.0, on a crowded machine
+
+Commit 066a1598 ran six of the 24 once each, unchanged, at real-time priority on 28 cores of a Xeon whose load average was 75 to 230. Five broke `progress`, and none broke another promise.
+
+| Drill | p50 / p99 in ms | Limits on time |
+|---|---|---|
+| `pbft-leader` | 378 / 1,064 | Kept |
+| `panel-leader` | 556 / 1,739 | Broken, by waits of 2.0 s |
+| `panel-silence` | 1,390 / 5,983 | Broken |
+| `pbft-liars-scheming` | 3,394 / 7,171 | Broken |
+| `panel-liars-scheming` | 8,347 / 20,015 | Broken |
+| `switches` | 3,362 / 44,762 | Broken |
+
+Release 0.8.0 then ran `panel-leader` with the same seed and had 7,106 / 9,723, and an earlier build of 0.9.0 had 3,152 / 10,252. The load average was about 500 by then.
+So these runs show neither a gain nor a loss, and none was traced. They must be repeated on a quiet machine.
