@@ -793,6 +793,7 @@ The decisions that still hold come first in each group.
 
 **Decisions**
 
+- [A crate for the messages](decisions/a-crate-for-the-messages.md)
 - [A guarded fence shuts out old adapters](decisions/a-guarded-fence-shuts-out-old-adapters.md)
 - [A message without a copy](decisions/a-message-without-a-copy.md)
 - [A standby copies the messages](decisions/a-standby-copies-the-messages.md)
