@@ -157,6 +157,7 @@ The decisions that still hold come first in each group.
 
 **Decisions**
 
+- [A backlog stays together, and a new load gets a head start](decisions/a-backlog-stays-together.md)
 - [A file waits at the door](decisions/spacing-a-file.md)
 - [A floor for the pace](decisions/a-floor-for-the-pace.md)
 - [A pace for reads](decisions/a-pace-for-reads.md)
@@ -794,6 +795,7 @@ The decisions that still hold come first in each group.
 
 **Decisions**
 
+- [A crate for the messages](decisions/a-crate-for-the-messages.md)
 - [A guarded fence shuts out old adapters](decisions/a-guarded-fence-shuts-out-old-adapters.md)
 - [A message without a copy](decisions/a-message-without-a-copy.md)
 - [A standby copies the messages](decisions/a-standby-copies-the-messages.md)
