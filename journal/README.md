@@ -207,8 +207,8 @@ The decisions that still hold come first in each group.
 
 **Decisions**
 
-- [A path for data that a third of the relays cannot narrow](decisions/a-path-that-liars-cannot-narrow.md)
 - [A second path for links that lose packets](decisions/a-second-path.md)
+- [An acceptance cites its hold](decisions/an-acceptance-cites-its-hold.md)
 - [Covers and menders](decisions/covers-and-menders.md)
 - [Dealing pieces](decisions/dealing-pieces.md)
 - [Lanes of datagrams](decisions/lanes-of-datagrams.md)
@@ -233,6 +233,7 @@ The decisions that still hold come first in each group.
 
 **Superseded decisions**
 
+- [A path for data that a third of the relays cannot narrow](decisions/a-path-that-liars-cannot-narrow.md). *Superseded in part by [Covers and menders](decisions/covers-and-menders.md).*
 - [Relays, and bodies behind the proposal](decisions/relays.md). *Superseded in part by [Dealing pieces](decisions/dealing-pieces.md).*
 
 ## The ledger and its execution
