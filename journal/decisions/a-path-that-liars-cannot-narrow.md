@@ -1,5 +1,7 @@
 # A path for data that a third of the relays cannot narrow
 
+> Superseded in part by [Covers and menders](covers-and-menders.md).
+
 **Result.** Circles of relays remain the usual route, with their spare pieces kept in reserve. When they fail, an author deals *flat*: each piece goes to one validator, which sends it to all.
 Among 16 silent relays in any placement that we tried, a quorum then holds a batch after about 155 ms, against 58 on a calm night, and no line is full. Before, the simulated network committed a fifth to a half of the night.
 **Missed:** liars that starve at most sixteen validators can still leave those to fetch some batches whole. The kept design was timed at the full load with routers alone. None of this has run on separate machines.

@@ -35,7 +35,7 @@ use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{
     BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, LATENESS_MEMORY, LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER,
 };
-use crate::wire::{BatchNumber, Heartbeat, Holdings, Overdue, Request};
+use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
@@ -45,10 +45,14 @@ const DEALING_BYTES_PER_SECOND_MIN: f64 = 30e6;
 /// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second.
 const OWN_SPARE_PARTS: f64 = 32.0;
 const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
-/// A member's clients all move to one stand-in, and bring what they sent in two commit times, within these bounds. Its
-/// window would take several commit times to grow so far.
-const VACATED_TIME_MIN: Duration = Duration::from_millis(500);
-const VACATED_TIME_MAX: Duration = Duration::from_secs(2);
+/// A *head start* lets a load that is new here fill the window before any of it has committed. It is so many times what was in
+/// use at the last tick, and at most these bytes, which are a busy member's for a commit time. A network that has carried
+/// more in two commit times allows that much, so that any validator can stand in for any other.
+const HEAD_START_GAIN: usize = 4;
+const HEAD_START_BYTES: usize = 2 << 20;
+/// It is for a few busy members. A rush has begun if more origins each have as much under way as the network commits in this time.
+const HEAD_STARTS_MAX: usize = 4;
+const HEAVY_TIME: Duration = Duration::from_millis(25);
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
 /// batches cannot throttle the origin.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
@@ -109,9 +113,7 @@ pub struct Mempool {
     pub detour: Duration,
     /// When this validator's clients last sent far more than usual, in more than one batch.
     surged: Option<Time>,
-    /// The part of the load that may be about to move to this validator, as of the last review.
-    pub vacated_share: f64,
-    vacated_time: Duration,
+    head_start_bytes: usize,
     /// Since when this validator has always had a late batch, if it was sending little then.
     passed_over: Option<Time>,
     rations: Rations,
@@ -135,8 +137,7 @@ impl Mempool {
             own_window: Window::default(),
             detour: Duration::ZERO,
             surged: None,
-            vacated_share: 0.0,
-            vacated_time: VACATED_TIME_MIN,
+            head_start_bytes: 0,
             passed_over: None,
             rations: Rations::new(committee),
             load: Load::default(),
@@ -160,9 +161,9 @@ impl Mempool {
         let parts = self.load.bytes_per_own_byte().clamp(1, self.committee.size());
         let spare = spare.max(PIPELINE_BYTES_MIN / 2 / parts);
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
-        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + self.vacated_bytes();
-        let window = self.own_window.bytes(spare, brief);
-        let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
+        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX);
+        let window = self.own_window.bytes(spare, brief).max(self.head_start_bytes);
+        let used = self.uncommitted_bytes(self.me);
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
         Room {
             bytes: bytes.min(self.pool.own_room_bytes()),
@@ -171,8 +172,42 @@ impl Mempool {
         }
     }
 
-    fn vacated_bytes(&self) -> usize {
-        (self.load.peak_bytes(self.vacated_time) * self.vacated_share) as usize
+    fn uncommitted_bytes(&self, origin: ValidatorId) -> usize {
+        self.pool.queue(origin).map(|queued| queued.id.bytes as usize).sum()
+    }
+
+    /// Call it every tick, with the `proposed` batches. The head start grows only if nothing is late yet, and this machine
+    /// and its line `have_room`. Only large batches count towards it, since no other origin sees small ones coming.
+    pub fn review_head_start(
+        &mut self,
+        outlook: &Outlook,
+        proposed: impl Iterator<Item = BatchRef>,
+        have_room: bool,
+    ) {
+        let own = || self.pool.queue(self.me);
+        let large = own().map(|queued| queued.id.bytes as usize).filter(|bytes| *bytes >= DEALT_BYTES_MIN);
+        let wanted = HEAD_START_GAIN * large.sum::<usize>();
+        let (now, commit_time) = (outlook.now, outlook.trip + outlook.round_trip);
+        let is_prompt = own().next().is_some_and(|oldest| now - oldest.since < commit_time + QUEUEING_MAX);
+        let full_bytes = HEAD_START_BYTES.max(self.load.peak_bytes(2 * commit_time) as usize);
+        let bytes_max = if wanted == 0 || self.own_window.is_narrowed(now) || self.is_rush(proposed) {
+            0
+        } else if have_room && is_prompt && !self.is_congested(now) {
+            full_bytes
+        } else {
+            self.head_start_bytes
+        };
+        self.head_start_bytes = wanted.min(bytes_max);
+    }
+
+    fn is_rush(&self, proposed: impl Iterator<Item = BatchRef>) -> bool {
+        let mut carried = vec![0; self.committee.numbers()];
+        for batch in proposed.filter(|batch| !self.pool.is_queued(*batch)) {
+            carried.get_mut(batch.source.index()).into_iter().for_each(|sum| *sum += batch.id.bytes as usize);
+        }
+        let bytes = |origin: ValidatorId| self.uncommitted_bytes(origin) + carried[origin.index()];
+        let heavy_bytes = OWN_SPARE_BYTES_MIN.max(self.load.peak_bytes(HEAVY_TIME) as usize);
+        self.committee.validators().filter(|&origin| bytes(origin) > heavy_bytes).count() > HEAD_STARTS_MAX
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
@@ -347,14 +382,8 @@ impl Mempool {
             (outlook.trip + self.detour + QUEUEING_MAX, 2 * outlook.round_trip + QUEUEING_MAX);
         // The proposal's way to this validator is a part of both times.
         let stay_max = own_wait_max + age.saturating_sub(outlook.trip / 2);
-        self.vacated_time =
-            (2 * (outlook.trip + outlook.round_trip)).clamp(VACATED_TIME_MIN, VACATED_TIME_MAX);
         let lateness = own_wait.saturating_sub(own_wait_max);
         self.own_window.commit(outlook.now, Sample { bytes: own_bytes, stay_max, lateness, has_backlog });
-        // A stand-in keeps the vacated room, since its own commits end the other's share before they have widened its window.
-        if self.pool.credit.is_busy(self.me) && !self.own_window.is_congested(outlook.now) {
-            self.own_window.widen_to(self.vacated_bytes());
-        }
         let (bytes, lateness) = (step.proposal.batch_bytes(), age.saturating_sub(age_max));
         self.pipeline.commit(outlook.now, Sample { bytes, stay_max: age_max, lateness, has_backlog });
         self.deadline.note_commit();
