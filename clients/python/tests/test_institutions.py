@@ -20,7 +20,7 @@ def test_a_bank_sees_its_record_its_account_and_its_rows_and_no_others(tmp_path:
             member.pay(key_of(5), Transfer(5, 1, 4), "to the bank")
             bank.pay(key_of(1), Transfer(1, 2, 5), "its own")
             rows = islice(bank.feed(member=1, from_height=1), 2)
-            assert [(row.effect, row.amount) for row in rows] == [("credit", 4), ("debit", 5)]
+            assert [(row.kind, row.amount) for row in rows] == [("credit", 4), ("debit", 5)]
             assert bank.account(1) == member.account(1)
             assert bank.account(1).institution == 1
             with pytest.raises(Refused, match="no account 5"):

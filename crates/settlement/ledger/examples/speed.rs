@@ -262,7 +262,7 @@ impl Driver {
         let motion = RegistryMotion { number: 0, change: RegistryChange::Overseer { member: Some(member) } };
         let approve = |its| (its, motion.approve(generation, &test.key(TestKey::Operator(its))));
         let approvals = Committee::new(49).validators().map(approve).collect();
-        let mut orders = vec![RegistryOrder::Move(Approved { motion, approvals }.into())];
+        let mut orders = vec![RegistryOrder::Move(Approved { motion, approvals })];
         for (institution, first) in (1..=1_000).map(InstitutionId).zip((0..).map(|its| AccountId(its * each)))
         {
             let names =
