@@ -39,7 +39,21 @@ An institution has no list of accounts by member, no feed of movements and no me
 
 ## What it costs
 
-MEASUREMENTS
+Each figure is from one run on a very busy machine.
+
+**Hashing.** The ledger's `speed` example ran the night's load on 20 million accounts. With 1,000 institutions, hashing took 0.164 cores instead of 0.122, and deciding 0.225 instead of 0.222.
+That is 1.4% of the 3.25 cores that a validator's machine uses in the night. The limit was 3%.
+
+**Feeds.** The `institution_feeds` example had 1,000 institutions follow three observers over TLS, while four validators settled 20,000 transfers a second in about 180 blocks.
+Fifty used the whole client. The others made the same calls but checked no signatures, and waited within 3 ms as long. A wait runs from when the first follower had the block, so it leaves out the block's way to the observers.
+
+| Servers | Delays | Median | p99 | Worst follower's p99 | Cores for each observer |
+|---|---|---|---|---|---|
+| Test build | None | 23 ms | 92 ms | 110 ms | 1.8 |
+| Test build | `wan5.toml` | 64 ms | 124 ms | 134 ms | 1.7 |
+
+**So the aim of 100 ms at the p99 is missed across regions.** The likely cause is that each poll brings a fresh proof that the chain stands, which takes a round trip to a quorum, and a block that comes meanwhile waits for the next poll.
+Two overlapping polls, or a stream with its proofs beside it, should halve that. Neither was tried.
 
 ## What the tests found
 
