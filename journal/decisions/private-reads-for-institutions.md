@@ -49,11 +49,13 @@ Fifty used the whole client. The others made the same calls but checked no signa
 
 | Servers | Delays | Median | p99 | Worst follower's p99 | Cores for each observer |
 |---|---|---|---|---|---|
+| Release, without LTO | None | 17 ms | 65 ms | 81 ms | 1.8 |
+| Release, without LTO | `wan5.toml` | 68 ms | 143 ms | 149 ms | 1.2 |
 | Test build | None | 23 ms | 92 ms | 110 ms | 1.8 |
 | Test build | `wan5.toml` | 64 ms | 124 ms | 134 ms | 1.7 |
 
 **So the aim of 100 ms at the p99 is missed across regions.** The likely cause is that each poll brings a fresh proof that the chain stands, which takes a round trip to a quorum, and a block that comes meanwhile waits for the next poll.
-Two overlapping polls, or a stream with its proofs beside it, should halve that. Neither was tried.
+Two overlapping polls, or a stream with its proofs beside it, should shorten that. Neither was tried.
 
 ## What the tests found
 
