@@ -1,26 +1,20 @@
 //! ISO 20022. The ledger carries a payment's amount, its UETR and the salted digest of its message. The message itself goes
 //! from the payer's adapter to the payee's, with the receipt of that line.
 
-mod acceptance;
 mod agreement;
 mod answers;
 mod camt;
 mod conditions;
-mod copy;
 mod courier;
-mod date;
 mod decoder;
 mod directory;
-mod elements;
 mod enquiries;
-mod frame;
 mod inbox;
 mod incoming;
 mod interrupted;
 mod keys;
 mod letters;
-mod mention;
-mod message;
+mod mirror;
 mod notices;
 mod old_peers;
 mod outbox;
@@ -37,24 +31,17 @@ mod salts;
 mod search;
 mod standing;
 mod status;
-mod summary;
-mod terms;
-#[cfg(test)]
-mod terms_tests;
-#[cfg(test)]
-mod tests;
 mod turns;
-mod xml;
 
 use std::path::Path;
 
 use borsh::BorshSerialize;
 use switchyard_client::{FileError, key_file};
+use switchyard_iso20022::message::{Form, Instruction};
 use switchyard_types::{AccountId, encode};
 
 pub use self::courier::check_posted_address;
 pub use self::directory::{enrolment_orders, export_directory};
-use self::message::{Form, Instruction};
 pub use self::routes::routes;
 use crate::books::booked::Booked;
 use crate::config::Config;
@@ -65,6 +52,8 @@ pub struct Iso {
     inbox: inbox::Inbox,
     outbox: outbox::Outbox,
     notices: notices::Notices,
+    /// The adapter is a standby, and is copying each new message of the one that pays.
+    pub is_mirrored: tokio::sync::watch::Sender<bool>,
     for_callers: decoder::Decoder,
     /// Anybody may bring a delivery, so those have threads of their own.
     for_peers: decoder::Decoder,
@@ -94,6 +83,7 @@ impl Iso {
             outbox: outbox::Outbox::open(data, config.keeping())?,
             notices: notices::Notices::open(data, config.keeping())?,
             records: records::Records::new(directory, config.salt_file.is_some() || is_test_network),
+            is_mirrored: Default::default(),
             for_callers: Default::default(),
             for_peers: Default::default(),
             for_refused: decoder::Decoder::with_threads(1),

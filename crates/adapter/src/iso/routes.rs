@@ -10,26 +10,26 @@ use axum::routing::post;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::future::join_all;
+use switchyard_iso20022::acceptance::refuse_disputed;
+use switchyard_iso20022::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
+use switchyard_iso20022::frame::FRAME_BYTES_MAX;
+use switchyard_iso20022::mention::Mention;
+use switchyard_iso20022::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
+use switchyard_iso20022::xml::Rules;
 use switchyard_types::{AccountId, encode};
 use tokio::spawn;
 use utoipa_axum::routes;
 
-use super::acceptance::refuse_disputed;
-use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
 use super::courier::{
-    DELIVERY_PATH, DELIVERY_TYPE, NOTICE_CHECK_PATH, NOTICE_PATH, RECALL_PATH, RECALLED_PATH,
+    DELIVERY_PATH, DELIVERY_TYPE, KEY_CHECK_PATH, MIRROR_PATH, NOTICE_PATH, RECALL_PATH, RECALLED_PATH,
     REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
 };
-use super::frame::FRAME_BYTES_MAX;
 use super::keys::{Twin, twins};
-use super::mention::Mention;
-use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
 use super::notices::routes as notices;
 use super::old_peers::{BICS_PATH, OWNERSHIP_PATH};
 use super::recall::Copy;
-use super::status::{self, Status, Transaction};
-use super::xml::Rules;
-use super::{camt, letters};
+use super::status::{self, Status, StatusOf, Transaction};
+use super::{camt, letters, mirror};
 use crate::caller::Caller;
 use crate::http::{BodyRule, Error, Farewell, Holder, Path, Query, Routes, Shared, Visit};
 use crate::json::{Following, Period};
@@ -56,7 +56,8 @@ pub fn routes() -> Routes {
         .route(DELIVERY_PATH, post(take_delivery))
         .route(REDELIVERY_PATH, post(take_redelivery))
         .route(NOTICE_PATH, post(notices::take_notice))
-        .route(NOTICE_CHECK_PATH, post(notices::check_notice))
+        .route(KEY_CHECK_PATH, post(notices::check_key))
+        .route(MIRROR_PATH, post(mirror::answer_standby))
         .route(REMINDER_PATH, post(take_reminder))
         .route(RECALL_PATH, post(take_recall))
         .route(RECALLED_PATH, post(take_recalled))
@@ -93,7 +94,8 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
         {
             return reject_whole(&origin, problem);
         }
-        refuse_disputed(all, &adapter.iso.directory());
+        let directory = adapter.iso.directory();
+        refuse_disputed(all, |name| directory.bank(name).ok().map(|bank| &*bank.bic));
     }
     // Each has a task of its own, so that its message is delivered even if the caller hangs up.
     let (is_payment, are_answers) =
@@ -193,7 +195,7 @@ async fn follow_up(adapter: Arc<Adapter>, caller: Caller, mention: Mention, is_a
     }
 }
 
-async fn from_peer<T: BorshDeserialize>(rule: &'static BodyRule, request: Request) -> Result<T> {
+pub(super) async fn from_peer<T: BorshDeserialize>(rule: &'static BodyRule, request: Request) -> Result<T> {
     borsh::from_slice(&rule.read(request).await?).map_err(|error| Kind::Malformed.because(error))
 }
 

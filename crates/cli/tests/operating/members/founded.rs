@@ -133,7 +133,11 @@ fn move_and_replace(Net { processes, folder }: &mut Net) {
     // Nobody knows its address yet, so it has found the mover and the newcomer by itself.
     eventually(|| run(folder, 2, "status --validator 2").json["voters"] == 4);
     let certificates = "--api-certificates HOME/api.pem --client-certificates HOME/client/client.pem";
-    run(folder, 2, &format!("member post --address {address} {certificates} --key dead/operator.key")).done();
+    let posted =
+        run(folder, 2, &format!("member post --address {address} {certificates} --key dead/operator.key"))
+            .done();
+    let old = switchyard_client::certificate_fingerprint(&folder.path("dead/client/client.pem")).unwrap();
+    assert!(posted["withdrawn"].as_array().unwrap().contains(&old.to_string().into()), "{posted}");
     await_voters(folder, 3, &[0, 1, 2, 3]);
     eventually(|| {
         folder.run("status --net dead/client --timeout 2").json["message"]
@@ -178,6 +182,27 @@ fn an_observer_is_promoted_under_a_new_key_and_the_members_clients_stay_admitted
     for validator in [0, 2] {
         eventually(|| folder.run(&format!("status --net dead/client --validator {validator}")).exit == 0);
     }
+}
+
+#[test]
+fn under_raft_an_observer_is_promoted_only_on_its_members_word_and_then_makes_a_majority() {
+    let Net { processes, folder } = &mut Net::start(10);
+    let member = ValidatorId(3);
+    folder.run("switch now --to raft --in-blocks 3").done();
+    crate::observers::fixture::Observer::ready(folder, "--dir standby").kill();
+    processes.kill(member);
+    fs::rename(folder.path("validator-3"), folder.path("dead")).unwrap();
+    let promote =
+        format!("validator promote --from standby --dir validator-3 --member 3 --address {}", free_address());
+    folder.run(&promote).fails(2, "the old validator must be off");
+    assert!(!folder.path("validator-3").exists());
+    folder.run(&format!("{promote} --old-machine-is-off")).done();
+
+    assert_ne!(folder.read("validator-3/validator.key"), folder.read("dead/validator.key"));
+    processes.start(member).unwrap();
+    eventually(|| voters(&folder.run("status").json) == [0, 1, 2, 3]);
+    processes.kill(ValidatorId(0));
+    folder.run("transfer --from 3 --to 1 --amount 1 --validator 3").done();
 }
 
 #[test]

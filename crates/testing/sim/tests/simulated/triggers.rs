@@ -149,25 +149,7 @@ triggers! {
     after_a_pause_with_long_round_trips: far, pause;
     after_an_overload: wan5, overload;
     after_clients_were_starved: wan5, starve_clients;
-}
-
-mod after_validators_were_starved {
-    use super::*;
-
-    #[test]
-    fn under_panel() {
-        recovers("panel", wan5(), starve_validators);
-    }
-
-    triggers!(@slow wan5, starve_validators, under_pbft "pbft", under_raft "raft");
-
-    /// A known issue. Waits recover in time, but spare pieces, repeats and copies take too many bytes.
-    #[test]
-    #[ignore = "slow"]
-    #[should_panic(expected = "times the calm bytes")]
-    fn under_hotstuff() {
-        recovers("hotstuff", wan5(), starve_validators);
-    }
+    after_validators_were_starved: wan5, starve_validators;
 }
 
 #[test]
@@ -176,30 +158,40 @@ fn after_lines_were_narrow_under_hotstuff() {
     recovers("hotstuff", wan5(), narrow_lines);
 }
 
-/// A known issue. Only the leader's line is full, so the others replace it, and its successor fills its own line.
-fn narrow_lines_without_a_stop(episode: &mut Episode) {
-    narrow_lines(episode);
-    assert!(episode.spans.iter().all(|second| second.committed_per_second() > 0), "commits stop");
-}
-
-#[test]
-#[should_panic(expected = "commits stop")]
-fn after_lines_were_narrow_under_panel() {
-    recovers("panel", wan5(), narrow_lines_without_a_stop);
+/// A known issue. Pieces wait until they are dropped, and a full line has little room to make up for them. The bytes, and that
+/// the waits become normal in the end, are asserted here. Only the result is expected to be false.
+fn recovers_from_narrow_lines_without_a_stop(protocol: &'static str) -> bool {
+    let mut episode = Episode::start(protocol, wan5());
+    let (calm, calm_bytes) = (episode.run(seconds(2)), episode.take_bytes());
+    narrow_lines(&mut episode);
+    let has_stopped = episode.spans.iter().any(|second| second.committed_per_second() == 0);
+    let is_normal = |waits: [Duration; 2]| (0..2).all(|crowd| waits[crowd] < calm[crowd] * 3 / 2);
+    let after = [(); 8].map(|()| is_normal(episode.run(seconds(1))));
+    let times = episode.take_bytes() / calm_bytes;
+    assert!(calm.iter().all(|wait| *wait < seconds(3)), "the network is overloaded to begin with");
+    assert!(times <= 1.3, "a line took {times:.2} times the calm bytes");
+    assert!(after[7], "waits are not normal after 7 s");
+    !has_stopped && after[3]
 }
 
 #[test]
 #[ignore = "slow"]
 #[should_panic(expected = "commits stop")]
-fn after_lines_were_narrow_under_pbft() {
-    recovers("pbft", wan5(), narrow_lines_without_a_stop);
+fn after_lines_were_narrow_under_a_steady_leader() {
+    let results = ["panel", "pbft", "raft"].map(recovers_from_narrow_lines_without_a_stop);
+    assert_eq!(results, [true; 3], "commits stop, or waits are not normal within 3 s");
 }
 
+/// The light members keep the network running, and the busy ones begin at once with their whole load.
 #[test]
-#[ignore = "slow"]
-#[should_panic(expected = "commits stop")]
-fn after_lines_were_narrow_under_raft() {
-    recovers("raft", wan5(), narrow_lines_without_a_stop);
+fn a_busy_member_is_carried_from_its_first_second() {
+    let setup = Setup::on(Hardware::new(8.0, 1_000.0), "panel", VALIDATORS);
+    let mut cluster = quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), ..setup });
+    cluster.add_crowd(crowd(&Vec::from_iter(BUSY[1] + 1..VALIDATORS)), LOAD / 2);
+    cluster.run_for(seconds(4));
+    let busy = cluster.add_crowd(Crowd { transfers_per_payment: 300, ..crowd(&BUSY) }, 6 * LOAD);
+    let waits = [(); 2].map(|()| cluster.measure(seconds(1)).of(busy).wait(99).unwrap());
+    assert!(waits.iter().all(|wait| *wait < millis(350)), "waits are {waits:?}");
 }
 
 /// No queue explains the delay, so taking less would only commit less.

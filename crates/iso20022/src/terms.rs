@@ -3,14 +3,14 @@
 use jiff::tz::Offset;
 use switchyard_types::Timestamp;
 
-use super::date::{SettlementDate, moments, zone_of};
-use super::elements::{each_text, require_known_parts, require_payable};
-use super::frame::application_header;
-use super::mention::About;
-use super::message::{agent, clearing_id, currency, id};
-use super::xml::{Element, Rules};
+use crate::date::{SettlementDate, moments, zone_of};
+use crate::elements::{each_text, require_known_parts, require_payable};
+use crate::fault::{Kind, Result, require};
+use crate::frame::application_header;
+use crate::mention::About;
+use crate::message::{agent, clearing_id, currency, id};
 use crate::money::Decimal;
-use crate::problem::{Kind, Result, require};
+use crate::xml::{Element, Rules};
 
 const ROLES: [&str; 2] = ["InstgAgt", "InstdAgt"];
 /// These show that the chain has a bank which is nearer than the one that would stand in for each role.
@@ -23,6 +23,8 @@ pub struct Terms {
     not_before: Option<(Timestamp, &'static str)>,
     not_after: Option<(Timestamp, &'static str)>,
     is_test: bool,
+    /// Its `AccptncDtTm`, if that can be read.
+    pub accepted: Option<Timestamp>,
     /// All that the message calls its payer, and its payee.
     pub names: [Vec<String>; 2],
     /// What a return says that its original was for, and in which currency.
@@ -75,6 +77,10 @@ impl<'a> Heading<'a> {
         for path in ["XpryDtTm", "AddtlDtTm/XpryDtTm"] {
             terms.end_at("XpryDtTm", one.text(path)?, zone)?;
         }
+        let accepted =
+            ["AccptncDtTm", "AddtlDtTm/AccptncDtTm"].iter().find_map(|path| one.text(path).ok()?);
+        terms.accepted =
+            accepted.and_then(|text| moments("AccptncDtTm", &text, self.zone).ok()).map(|[first, _]| first);
         for (side, role) in ROLES.into_iter().enumerate() {
             let is_given = |parent: Element, name: &str| parent.all(name).next().is_some();
             if is_given(one, role) || is_given(self.header, role) {

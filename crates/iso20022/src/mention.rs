@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 
-use super::acceptance;
-use super::message::{Ids, Origin, Role, agent, currency, id, ids, transactions};
-use super::terms::Terms;
-use super::xml::{Element, Rules};
+use crate::acceptance;
+use crate::fault::Result;
+use crate::message::{Ids, Origin, Role, agent, currency, id, ids, transactions};
 use crate::money::Decimal;
-use crate::problem::Result;
+use crate::terms::Terms;
+use crate::xml::{Element, Rules};
 
 /// What ISO has a sender write for an id that it does not have.
 pub const NOT_PROVIDED: &str = "NOTPROVIDED";
@@ -93,7 +93,16 @@ impl Group {
 }
 
 fn reason_in(parent: Element) -> Result<Option<String>> {
-    parent.all("StsRsnInf").next().map(|first| id(first, "Rsn/Cd")).transpose()
+    let read = |first: Element| match id(first, "Rsn/Cd")? {
+        // The chain has room for a proprietary code only if that has the form of ISO's.
+        code if code.is_empty() => Ok(id(first, "Rsn/Prtry").ok().filter(|its| is_code(its)).unwrap_or(code)),
+        code => Ok(code),
+    };
+    parent.all("StsRsnInf").next().map(read).transpose()
+}
+
+fn is_code(reason: &str) -> bool {
+    reason.len() == 4 && reason.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
 }
 
 pub fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>> {
