@@ -10,7 +10,7 @@ mod testimony;
 tonic::include_proto!("switchyard.v1");
 
 pub use outcomes_digest::OutcomesDigest;
-pub use refusal::{AWAITS_CLOCKS, ID_STILL_OPEN, ask_by};
+pub use refusal::{AWAITS_CLOCKS, ID_STILL_OPEN, NO_QUORUM_FOR_LATEST, NO_QUORUM_FOR_STANDING, ask_by};
 pub use short::{Lengthener, Shortener};
 pub use testimony::Witness;
 pub use validator_client::ValidatorClient;

@@ -238,7 +238,7 @@ impl Client {
     }
 
     /// A clone whose reads wait for their timeout while the validators are behind or lack a quorum, as a submission does. Other
-    /// reads fail at once with [`Error::Behind`].
+    /// reads fail with [`Error::Behind`]: after about 10 s if a quorum is up but out of touch, and otherwise at once.
     #[must_use]
     pub fn through_stalls(&self) -> Self {
         Self { outwaits_stalls: true, ..self.clone() }

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use switchyard_api::{Cause, Refusal};
+use switchyard_api::{Cause, NO_QUORUM_FOR_LATEST, NO_QUORUM_FOR_STANDING, Refusal};
 use switchyard_types::{Height, NewerFormat, ProofError};
 
 use crate::race::is_final;
@@ -64,6 +64,11 @@ impl Setback {
 
     pub fn lie(reason: impl Display) -> Self {
         Self::Lie { reason: printable(reason) }
+    }
+
+    pub fn lacks_quorum(&self) -> bool {
+        matches!(self, Self::Refused { cause: Cause::Behind, detail }
+            if [NO_QUORUM_FOR_LATEST, NO_QUORUM_FOR_STANDING].contains(&detail.as_str()))
     }
 
     pub fn cause(&self) -> Option<Cause> {

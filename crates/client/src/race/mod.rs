@@ -18,11 +18,13 @@
 //! 9. If reads of balances and statuses are [heavy](many), a validator that has been overdue must now and then race another from
 //!    the start, so one that lags is left by rule 5. They return as soon as it is well. Those that it
 //!    holds when it becomes a suspect are overdue even while its bytes trickle in.
+//! 10. Validators that are up but [out of touch](stall) with each other are asked again for a while.
 
 mod attempt;
 mod last_call;
 mod many;
 mod observers;
+mod stall;
 mod tally;
 
 use std::pin::pin;
@@ -35,6 +37,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::attempt::{Attempt, Attempts, run_unwatched};
 pub(crate) use self::many::Load;
+use self::stall::Stall;
 use self::tally::rests_on_chain;
 pub(crate) use self::tally::{Tally, is_final, is_for_now};
 use crate::absent::Dispensable;
@@ -55,7 +58,7 @@ const PROBES_FOR_LOAD: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
-    /// Ends once every validator has had its say.
+    /// Ends once every validator has had its say, but for rule 10.
     Read,
     /// Goes round the validators until the timeout.
     Submit,
@@ -163,7 +166,7 @@ impl Client {
                         match judge(answer) {
                             Verdict::Done(result) => return Ok(race.won_by(attempt, result)),
                             Verdict::Needs(more) => {
-                                race.tally.answered.insert(attempt.validator);
+                                race.tally.record_answer(attempt.validator);
                                 race.needed = more;
                                 race.widen(more);
                             }
@@ -187,7 +190,11 @@ impl Client {
                     }
                 }
             }
-            if race.kind == Kind::Read && race.running.is_empty() && race.pick().is_none() {
+            if race.kind == Kind::Read
+                && !race.plan_round()
+                && race.running.is_empty()
+                && race.pick().is_none()
+            {
                 break;
             }
         }
@@ -229,6 +236,8 @@ struct Race<'a, T, A> {
     /// When to ask for the proof that allows overtime, which must come before the timeout ends.
     review_at: Option<Instant>,
     has_stalled: bool,
+    /// Rule 10.
+    stall: Option<Stall>,
     tally: Tally,
     /// Rule 9.
     load: Option<Load>,
@@ -263,6 +272,7 @@ where
             hedge_at: began,
             review_at: (kind == Kind::Read || client.is_bulk).then(|| began + first_review(client.timeout)),
             has_stalled: false,
+            stall: None,
             tally: Tally::new(client),
             load,
         }
@@ -400,7 +410,10 @@ where
     /// In a stall there may be very many requests, so one with nothing running must not wake for a hedge.
     fn wake_at(&self, deadline: Instant) -> Instant {
         let hedge_at = Some(self.hedge_at).filter(|_| !self.running.is_empty());
-        self.retry_at.into_iter().chain(self.review_at).chain(hedge_at).fold(deadline, Instant::min)
+        [self.retry_at, self.review_at, hedge_at, self.round_at()]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Instant::min)
     }
 
     /// A timer that was `due` long ago shows that this process has not run, so the answers may lie unread.
@@ -412,6 +425,7 @@ where
 
     /// Whether to go on.
     fn on_timer(&mut self, now: Instant) -> bool {
+        self.begin_round_if_due(now);
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             self.retry(now);
         }
@@ -454,6 +468,7 @@ where
 
     fn only_the_silent_remain(&self, now: Instant) -> bool {
         self.client.only.is_none()
+            && self.round_at().is_none()
             && self.tally.has_heard_honest_one()
             && match self.tally.has_heard_pruned() {
                 true => match self.client.dispensable {
@@ -510,8 +525,12 @@ where
     fn won_by<U>(self, winner: Attempt, result: U) -> U {
         self.tally
             .refusers()
-            .chain(self.tally.laggards())
-            .chain(self.tally.busy_observers().filter(|one| *one != winner.validator))
+            .chain(
+                self.tally
+                    .laggards()
+                    .chain(self.tally.busy_observers())
+                    .filter(|one| *one != winner.validator),
+            )
             .for_each(|validator| self.health.suspect(validator));
         self.running.blame_overtaken(winner, self.health);
         result

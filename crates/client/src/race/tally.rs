@@ -136,6 +136,29 @@ impl Tally {
         Ok(if agreeing == 1 { 1 } else { self.witnesses - agreeing })
     }
 
+    /// For a good answer that has not settled the matter.
+    pub fn record_answer(&mut self, validator: ValidatorId) {
+        self.answered.insert(validator);
+        self.setbacks.retain(|(other, setback)| *other != validator || !setback.lacks_quorum());
+    }
+
+    /// Those whose latest word is that they hear no quorum.
+    pub fn out_of_touch(&self) -> impl Iterator<Item = ValidatorId> {
+        self.setbacks.iter().filter(|(_, setback)| setback.lacks_quorum()).map(|(validator, _)| *validator)
+    }
+
+    /// Whether an honest validator hears no quorum, although one of `quorum` validators may well be up.
+    pub fn is_stall(&self, quorum: usize) -> bool {
+        let count = |is_such: fn(&Setback) -> bool| {
+            let seated =
+                self.setbacks.iter().filter(|(one, _)| self.first_observer.is_none_or(|first| *one < first));
+            seated.filter(|(_, setback)| is_such(setback)).count()
+        };
+        count(Setback::lacks_quorum) >= self.witnesses
+            && count(|setback| matches!(setback, Setback::Unreachable { .. })) + quorum
+                <= self.committee.size()
+    }
+
     fn saying(&self, cause: Cause) -> impl Iterator<Item = &(ValidatorId, Setback)> {
         self.setbacks.iter().filter(move |(_, setback)| setback.cause() == Some(cause))
     }

@@ -412,7 +412,9 @@ impl Fake {
             Conduct::Frozen | Conduct::Babbles => std::future::pending().await,
             Conduct::Down | Conduct::Distant => Err(Status::unavailable("down")),
             Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
-            Conduct::LacksQuorum => Err(Refusal::new(Cause::Behind, 0, "there is no quorum").into()),
+            Conduct::LacksQuorum => {
+                Err(Refusal::new(Cause::Behind, 0, switchyard_api::NO_QUORUM_FOR_LATEST).into())
+            }
             Conduct::Slow => tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(conduct)).await,
             Conduct::Pauses => tokio::time::sleep(Duration::from_secs(8)).map(|()| Ok(conduct)).await,
             _ => Ok(conduct),

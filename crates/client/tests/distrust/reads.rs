@@ -68,6 +68,44 @@ async fn behind_pruned_and_not_found_differ() {
     assert!(read(Cause::NotFound, Frozen).await.is_refusal(Cause::NotFound));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_read_outlasts_a_moment_in_which_the_validators_are_out_of_touch() {
+    crate::clock::tick_while_idle();
+    for (first, height) in [(LacksQuorum, None), (Down, None), (Frozen, None), (Down, Some(Height(3)))] {
+        let net = three_blocks(&[LacksQuorum; VALIDATORS]);
+        (0..LIARS_MAX).for_each(|validator| net.set(validator, first));
+        let mend = async {
+            while (LIARS_MAX..VALIDATORS).any(|validator| net.reads_of(validator) == 0) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            (LIARS_MAX..VALIDATORS).for_each(|validator| net.set(validator, Honest));
+            net.let_all_attest();
+        };
+        let client = net.client.with_timeout(Duration::from_secs(600));
+        let (read, ()) = tokio::join!(client.account(PAYER, height), mend);
+        assert_eq!(read.unwrap().1.balance, TEST.opening_balance - 30, "{first:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_quorum_that_is_up_is_asked_again_and_not_for_long() {
+    crate::clock::tick_while_idle();
+    // One round and a look take two calls. Another round may begin before the last validator is known to be down.
+    let calls = async |some, count, rest| {
+        let net = three_blocks(&[rest; VALIDATORS]);
+        (0..count).for_each(|validator| net.set(validator, some));
+        let (client, began) =
+            (net.client.with_timeout(Duration::from_secs(600)), tokio::time::Instant::now());
+        assert!(matches!(client.latest_header().await, Err(Error::Behind { .. })));
+        assert!(began.elapsed() < Duration::from_secs(300));
+        net.reads_of(VALIDATORS - 1)
+    };
+    assert!(calls(Down, LIARS_MAX + 1, LacksQuorum).await <= 5);
+    assert!(calls(LacksQuorum, LIARS_MAX, Refuses(Cause::Behind)).await <= 2);
+    assert!((3..=60).contains(&calls(Down, LIARS_MAX, LacksQuorum).await));
+}
+
 #[tokio::test]
 async fn a_follower_gets_every_block_whole_and_in_order() {
     let net = three_blocks(&[Alters, Replays, Frozen, Down, Alters, Replays]);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::{
-    CHECKS_FRESHNESS_HEADER, Cause, FreshnessReply, FreshnessRequest, LatestBlock, Refusal,
+    CHECKS_FRESHNESS_HEADER, Cause, FreshnessReply, FreshnessRequest, LatestBlock, NO_QUORUM_FOR_LATEST,
+    NO_QUORUM_FOR_STANDING, Refusal,
 };
 use switchyard_types::{Digest, Handoff, Height, Nonce};
 use tonic::Request;
@@ -57,9 +58,7 @@ impl Context {
     }
 
     pub(super) async fn prove_latest(&self, leaf: Option<Digest>) -> Result<Attested, Refusal> {
-        self.freshness.ask(leaf, true).await.ok_or_else(|| {
-            self.refusal(Cause::Behind, "this validator is catching up, or is not in touch with a quorum")
-        })
+        self.freshness.ask(leaf, true).await.ok_or_else(|| self.refusal(Cause::Behind, NO_QUORUM_FOR_LATEST))
     }
 
     /// What `read` finds at the height that it is given or at a later one, and the proof for `nonce` that this is fresh.
@@ -106,9 +105,10 @@ impl Context {
         leaf: Option<Digest>,
     ) -> Result<Attested, Refusal> {
         let _turn = self.turn(caller, Quota::Proofs, 1).await?;
-        self.freshness.ask(leaf, false).await.ok_or_else(|| {
-            self.refusal(Cause::Behind, "this validator hears too few peers to know that its chain stands")
-        })
+        self.freshness
+            .ask(leaf, false)
+            .await
+            .ok_or_else(|| self.refusal(Cause::Behind, NO_QUORUM_FOR_STANDING))
     }
 
     pub(super) fn nonce_if_any(&self, bytes: &[u8]) -> Result<Option<Nonce>, Refusal> {
