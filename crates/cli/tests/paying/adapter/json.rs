@@ -101,11 +101,12 @@ fn holds_end_once(a: &Http, b: &Http) {
 
 fn returns_stay_within_the_original(b: &Http) {
     let back = |amount, original: &str| with(order(1, 0, amount), "returns", original);
-    let statuses = std::thread::scope(|scope| {
-        let send = |key| scope.spawn(move || b.pay(key, &back("3", "goods")).status);
+    let replies = std::thread::scope(|scope| {
+        let send = |key| scope.spawn(move || b.pay(key, &back("3", "goods")));
         ["r1", "r2", "r3", "r4"].map(send).map(|sent| sent.join().unwrap())
     });
-    assert_eq!([200, 409].map(|status| statuses.iter().filter(|its| **its == status).count()), [2, 2]);
+    let counts = [200, 409].map(|status| replies.iter().filter(|its| its.status == status).count());
+    assert_eq!(counts, [2, 2], "{:?}", replies.map(|its| its.body));
     for repeat in [false, true] {
         assert_eq!(b.pay("rest", &back("1", "goods")).json(200)["repeat"], repeat);
     }

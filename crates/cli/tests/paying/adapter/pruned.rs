@@ -142,15 +142,31 @@ fn one_command_accepts_all_that_a_quiet_network_has_just_pruned() {
     let net = crate::pruned::pruning_net(switchyard_types::FormatVersion::NEWEST);
     (0..5).for_each(|_| drop(net.folder.run("transfer --from 8 --to 9 --amount 1").done()));
     crate::pruned::prune(&net.folder);
-    // The last snapshot may still prune more, and a gap that grows needs another command.
-    std::thread::sleep(Duration::from_secs(3));
-    accept_in_vain(&super::start_adapter(&net.folder, 2, "a"));
+    let oldest_at = |one| {
+        eventually(|| net.folder.run(&format!("status --validator {one}")).json["oldest_height"].as_u64())
+    };
+    let oldest = || [0, 1, 2, 3].map(oldest_at);
+    // The last snapshot may still prune more, and a gap that grows needs another command. Only then does a new adapter try.
+    let adapter = (0..10).find_map(|round| {
+        let (before, adapter) = (oldest(), super::start_adapter(&net.folder, 2, &format!("a{round}")));
+        net.folder.run(adapter.await_gaps().split_once(' ').unwrap().1);
+        let is_accepted = eventually(|| match waits_five_days(&adapter) {
+            true => Some(true),
+            false => (oldest() != before).then_some(false),
+        });
+        is_accepted.then_some(adapter)
+    });
+    adapter.expect("the validators prune on and on").pay("old", &rent()).fails(503, "history_missing");
+}
+
+fn waits_five_days(adapter: &Adapter) -> bool {
+    adapter.get("/v1/status").body.contains("the last five days")
 }
 
 /// No gap is left open, but a caller may still repeat a key of the last five days.
 fn accept_in_vain(adapter: &Adapter) {
     adapter.run_accept_gap();
-    eventually(|| adapter.get("/v1/status").body.contains("the last five days").then_some(()));
+    eventually(|| waits_five_days(adapter).then_some(()));
     adapter.pay("old", &rent()).fails(503, "history_missing");
 }
 
