@@ -14,7 +14,7 @@ use axum::extract::{Request, State};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use switchyard_types::{Digest, encode};
+use switchyard_types::{Digest, Timestamp, encode};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
@@ -46,7 +46,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Place {
     letter: i64,
-    sent: Digest,
+    sent: (Digest, Timestamp),
     notice: notices::Cursor,
 }
 
@@ -135,7 +135,7 @@ impl Adapter {
         if inbox.resume(place.letter)? != place.letter {
             return Ok(Answer::Diverged);
         }
-        let mut commits = [inbox.commits(), outbox.commits(), notices.writer.commits.clone()];
+        let mut commits = [inbox.commits(), outbox.commits(), notices.commits()];
         commits.iter_mut().for_each(|its| its.mark_unchanged());
         let read = || -> Result<Page> {
             let (letters, sent) = (inbox.stored_after(place.letter)?, outbox.after(place.sent)?);
@@ -150,7 +150,7 @@ impl Adapter {
         block_in_place(read).map(Answer::Next)
     }
 
-    async fn take_over(self: &Arc<Self>, Page { letters, sent, notices }: Page) -> Result<Answer> {
+    async fn take_over(self: &Arc<Self>, Page { letters, sent, mut notices }: Page) -> Result<Answer> {
         let (inbox, mut shared) = (&self.iso.inbox, 0);
         // This inbox may have dropped an older letter, and its bank would take it for a new one.
         let kept_from = time::ago(self.config.keeping(), self.coverage.borrow().block_time);
@@ -164,6 +164,7 @@ impl Adapter {
                 inbox.change(Change::Add(stored.letter.into(), stored.transaction_id)).await?;
             }
         }
+        notices.retain(|row| !self.iso.notices.store.may_have_dropped(row));
         let has_notices = !notices.is_empty();
         self.store_copies(sent, notices).await?;
         if has_notices {
@@ -175,7 +176,7 @@ impl Adapter {
     async fn store_copies(&self, sent: Vec<Sent>, notices: Vec<notices::Row>) -> Result<()> {
         try_join_all(sent.into_iter().map(|its| self.iso.outbox.add(its))).await?;
         for row in notices {
-            self.iso.notices.store.writer.write((row.kept, row.state)).await?;
+            self.iso.notices.store.copy(row).await?;
         }
         Ok(())
     }
@@ -237,7 +238,7 @@ impl Adapter {
 
     fn source_at(&self, courier: Arc<Courier>) -> Result<Source> {
         let own_sent = self.iso.outbox.newest()?;
-        let sent = own_sent.first().map_or(Digest::ZERO, |newest| newest.digest);
+        let sent = own_sent.first().map_or((Digest::ZERO, Timestamp(0)), |its| (its.digest, its.time));
         let place = Place { letter: 0, sent, notice: Default::default() };
         Ok(Source { courier, place, own_sent, own_notices: Some(Default::default()) })
     }
@@ -257,7 +258,7 @@ impl Adapter {
         };
         let is_level = page.notices.is_empty() && encode(&page).len() < LIST_BYTES_AMPLE / 2;
         let Page { letters, sent, notices } = page;
-        let last = (sent.last().map(|its| its.digest), notices.last().map(|row| row.place));
+        let last = (sent.last().map(|its| (its.digest, its.time)), notices.last().map(|row| row.place));
         let copy_letters = async {
             if letters.is_empty() {
                 Ok(())

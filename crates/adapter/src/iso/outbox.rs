@@ -30,6 +30,8 @@ const DETAILS: &str =
 const EARLIER_KEEPING: Duration = DAY.saturating_mul(HISTORY_DAYS + 1);
 /// Each commit drops up to this many old messages more than it adds.
 const PRUNING_LEAD_MESSAGES: usize = 100;
+/// Tries are stored nearly in the order of their times.
+const DISORDER_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sent {
@@ -71,10 +73,13 @@ impl Outbox {
         self.writer.commits.clone()
     }
 
-    /// The next copies after the one with this `digest`, or else the oldest.
-    pub fn after(&self, digest: Digest) -> Result<Vec<Sent>> {
-        let rest = "sent.rowid > coalesce((SELECT rowid FROM sent WHERE digest = ?), 0) ORDER BY sent.rowid";
-        self.copies(rest, [digest.0])
+    /// The next copies after the one with this `digest` and `time`, or else the oldest. Another try moves a copy to the end, and
+    /// the time then shows where it has been.
+    pub fn after(&self, (digest, time): (Digest, Timestamp)) -> Result<Vec<Sent>> {
+        let rest = "sent.rowid > coalesce((SELECT iif(time = ?2, rowid,
+                (SELECT min(rowid + 0) - 1 FROM sent INDEXED BY by_time WHERE time >= ?3))
+            FROM sent WHERE digest = ?1), 0) ORDER BY sent.rowid";
+        self.copies(rest, params![digest.0, time.0 as i64, time.0 as i64 - DISORDER_MAX.as_micros() as i64])
     }
 
     /// Some of the last copies, from the newest back.
@@ -176,6 +181,22 @@ mod tests {
     use switchyard_client::now;
 
     use super::*;
+
+    #[tokio::test]
+    async fn another_try_of_a_standbys_last_copy_hides_none_of_those_in_between() {
+        let (folder, began) = (tempfile::tempdir().unwrap(), now());
+        let outbox = Outbox::open(folder.path(), DAY).unwrap();
+        let place = |name: u8, minutes: u64| (Digest([name; 32]), began + Duration::from_secs(60 * minutes));
+        for (digest, time) in [place(1, 0), place(2, 10), place(3, 20), place(2, 30), place(4, 40)] {
+            let sent =
+                Sent { time, digest, salt: [0; 32], message: "text".into(), summary: None, is_new: true };
+            outbox.add(sent).await.unwrap();
+        }
+        let after = |place| Vec::from_iter(outbox.after(place).unwrap().iter().map(|its| its.digest.0[0]));
+        assert_eq!(after(place(2, 30)), [4]);
+        assert_eq!(after(place(9, 30)), [1, 3, 2, 4]);
+        assert_eq!(after(place(2, 10)), [3, 2, 4]);
+    }
 
     #[test]
     fn a_copy_lasts_as_long_as_the_index_and_one_of_release_0_8_0_for_six_days() {

@@ -156,7 +156,7 @@ impl Adapter {
             TooLarge,
             "a payment has at most {NOTICES_PER_PAYMENT_MAX} such messages"
         );
-        store.writer.write((kept, state)).await
+        store.keep(kept, state).await
     }
 
     /// Has a task deliver the stored notice, unless one is at it.
@@ -170,7 +170,7 @@ impl Adapter {
                     .inspect_err(|problem| tracing::warn!("a message is given up: {problem}"))
                     .unwrap_or(false);
                 // If this fails, the next start only delivers it again.
-                adapter.iso.notices.store.writer.write((kept, State::Sent)).await.ok();
+                adapter.iso.notices.store.keep(kept, State::Sent).await.ok();
                 adapter.iso.notices.under_way.lock().remove(&digest);
                 sender.send_replace(Some(is_taken));
             });

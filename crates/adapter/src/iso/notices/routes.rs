@@ -29,7 +29,7 @@ struct Notice {
     id: String,
     /// The payment's UETR.
     tag: String,
-    /// When this adapter took it.
+    /// When one of your adapters first took it.
     time: String,
     /// A camt.056 or a camt.029, as its sender has written it.
     message: String,
@@ -82,7 +82,7 @@ pub async fn get_notices(
     let cursor = query.after.as_deref().map_or(Some(Cursor::default()), read);
     let mut cursor =
         cursor.ok_or_else(|| Kind::Malformed.because("`after` is not a cursor of these messages"))?;
-    let (mut commits, mut notices) = (store.writer.commits.clone(), Vec::new());
+    let (mut commits, mut notices) = (store.commits(), Vec::new());
     while notices.is_empty() {
         commits.mark_unchanged();
         let page = store.page(Some(store::State::Received), cursor)?;

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, params};
 use switchyard_client::{FileError, now};
 use switchyard_types::{AccountId, Digest, Timestamp, encode};
+use tokio::sync::watch;
 
 use super::signing::Evidence;
 use crate::database::{self, Ages, Readers, Writer, decode};
@@ -59,7 +60,8 @@ pub struct Cursor {
 
 pub struct Store {
     readers: Readers,
-    pub writer: Writer<(Kept, State)>,
+    writer: Writer<(Kept, State, Timestamp)>,
+    keeping: Duration,
 }
 
 impl Store {
@@ -67,13 +69,31 @@ impl Store {
         let database = database::open(&data.join("notices.db"), "PRAGMA synchronous = FULL", TABLES)?;
         let (readers, mut ages) = (database.readers(), Ages::new(keeping));
         let writer = Writer::start("notices", database, move |transaction, all| {
-            all.iter().try_for_each(|(kept, state)| put(transaction, kept, *state))?;
+            all.iter().try_for_each(|(kept, state, time)| put(transaction, kept, *state, *time))?;
             let newest = transaction.query_row("SELECT max(number) FROM notices", [], |row| row.get(0))?;
             ages.note(transaction, newest)?;
             let bounds = [Ages::held_for(transaction, keeping)?, time::ago(keeping, now()).0 as i64];
             transaction.execute("DELETE FROM notices WHERE number <= ? AND time < ?", bounds).map(drop)
         });
-        Ok(Self { readers, writer })
+        Ok(Self { readers, writer, keeping })
+    }
+
+    pub fn commits(&self) -> watch::Receiver<()> {
+        self.writer.commits.clone()
+    }
+
+    pub async fn keep(&self, kept: Kept, state: State) -> Result<()> {
+        self.writer.write((kept, state, now())).await
+    }
+
+    /// A copy has the age of its original.
+    pub async fn copy(&self, Row { kept, state, time, .. }: Row) -> Result<()> {
+        self.writer.write((kept, state, time)).await
+    }
+
+    /// Whether this store may have had the `row` and dropped it. A bank would then take its copy for a new notice.
+    pub fn may_have_dropped(&self, row: &Row) -> bool {
+        row.time < time::ago(self.keeping, now())
     }
 
     /// How many of the account's notices with this tag are not the one with this `digest`.
@@ -105,13 +125,13 @@ impl Store {
 }
 
 /// Two banks at one adapter have a notice twice, as sent and as received. A new state takes a new row, so that a standby hears of it.
-fn put(transaction: &Transaction, kept: &Kept, state: State) -> rusqlite::Result<()> {
+fn put(transaction: &Transaction, kept: &Kept, state: State, time: Timestamp) -> rusqlite::Result<()> {
     let (Kept { digest, account, tag, message, evidence }, state) = (kept, state as i64);
     let outdated = "DELETE FROM notices WHERE digest = ?1 AND state != ?2 AND ?3 NOT IN (state, ?2)";
     transaction.execute(outdated, params![digest.0, state, State::Received as i64])?;
     let insert = "INSERT INTO notices SELECT NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8
         WHERE NOT EXISTS (SELECT * FROM notices WHERE digest = ?4 AND state = ?3)";
     let stamp = (rand::random::<u64>() >> 1) as i64;
-    let values = params![stamp, now().0 as i64, state, digest.0, account.0, tag.0, message, encode(evidence)];
+    let values = params![stamp, time.0 as i64, state, digest.0, account.0, tag.0, message, encode(evidence)];
     transaction.execute(insert, values).map(drop)
 }

@@ -7,6 +7,7 @@ use super::messages::{SETTLED, expect, send};
 use super::service::{Adapter, Http};
 use super::standby::promote;
 use super::{eventually, start_net};
+use crate::calendar::{Calendar, DAY};
 use crate::fixture::Folder;
 
 fn stand_by(banks: &Banks, folder: &Folder, member: usize, dir: &str) -> Adapter {
@@ -20,6 +21,12 @@ fn take_over(banks: &Banks, member: usize, standby: &Http) {
 
 fn pay(payer: &Http, [from, to]: [&str; 2], number: u32) {
     expect(&send(payer, &pacs_009(from, to, &uetr(number))), SETTLED);
+}
+
+fn recall(number: u32) -> String {
+    let sample = std::fs::read_to_string("../adapter/samples/camt.056.xml").unwrap().replace("10.50", "5.00");
+    let (head, rest) = sample.split_once("<OrgnlUETR>").unwrap();
+    [head, &original(&uetr(number)), rest.split_once("</OrgnlUETR>").unwrap().1].concat()
 }
 
 /// The numbers of the UETRs after the `cursor`, and the next cursor. A standby refuses to say that there are none.
@@ -43,10 +50,7 @@ fn a_standby_has_the_inbox_the_outbox_and_the_recalls_although_nobody_else_does(
     pay(&a, [A, B], 1);
     let (_, cursor) = read(&b, "0").unwrap();
     pay(&b, [B, A], 2);
-    let recall = std::fs::read_to_string("../adapter/samples/camt.056.xml").unwrap();
-    let (head, rest) = recall.split_once("<OrgnlUETR>").unwrap();
-    let recall = [head, &original(&uetr(1)), rest.split_once("</OrgnlUETR>").unwrap().1].concat();
-    expect(&send(&a, &recall.replace("10.50", "5.00")), "<StsCd>COMP<");
+    expect(&send(&a, &recall(1)), "<StsCd>COMP<");
     eventually(|| second.get("/v1/iso20022/notices").body.contains("signed_by").then_some(()));
     pay(&a, [A, B], 3);
     await_letters(&second, &[1, 3]);
@@ -82,4 +86,29 @@ fn an_adapter_that_comes_back_as_the_standby_hands_over_what_its_successor_lacks
 
     take_over(&banks, 1, &first);
     assert_eq!(read(&first, &cursor).unwrap().0, [2]);
+}
+
+/// Its successor may have had the older one and dropped it, and the bank would take it for a new request.
+#[test]
+fn a_standby_hands_over_no_recall_that_is_older_than_recalls_are_kept() {
+    let (mut calendar, banks) = (Calendar::of(start_net()), Banks::new());
+    let start = |calendar: &Calendar, member, dir| {
+        banks.start_by(|line| calendar.command(line), &calendar.net.folder, member, dir)
+    };
+    let recalls = [recall(1), recall(1).replace("C-56", "C-57")];
+    for (round, recall) in recalls.iter().enumerate() {
+        let (a, b) = (start(&calendar, 0, "a"), start(&calendar, 1, "b"));
+        if round == 0 {
+            pay(&a, [A, B], 1);
+        }
+        eventually(|| send(&a, recall).contains("<StsCd>COMP<").then_some(()));
+        drop((a, b));
+        calendar.pass(20 * DAY);
+    }
+    let second = start(&calendar, 1, "2");
+    let command = |line: &str| calendar.command(&format!("{line} --standby"));
+    let first = banks.launch_unlisted(command, &calendar.net.folder, 1, "b");
+    let notices = |bank: &Http| bank.get("/v1/iso20022/notices").json(200)["notices"].take();
+    let handed = eventually(|| Some(notices(&second)).filter(|all| all.to_string().contains("C-57")));
+    assert_eq!(handed.as_array().unwrap()[..], notices(&first).as_array().unwrap()[1..]);
 }
