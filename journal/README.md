@@ -908,6 +908,7 @@ The decisions that still hold come first in each group.
 
 - [Banks across version 5](checks/banks-across-version-5.md)
 - [Standbys, roles, recalls and institutions](checks/banks-standbys-and-institutions.md)
+- [The adapter's checked files and its mirror](checks/the-adapters-checked-files-and-its-mirror.md)
 - [The adapter's new rules](checks/the-adapter-s-new-rules.md)
 - [Trying to make the adapter pay twice](checks/adapter-trial.md)
 
