@@ -8,7 +8,7 @@ use super::*;
 use crate::chain::tree::Node;
 use crate::mempool::arrears::Owed;
 use crate::mempool::deadline::Work;
-use crate::mempool::{Outlook, Progress};
+use crate::mempool::{Outlook, Progress, reports};
 use crate::sync::fetcher::take_request;
 use crate::tuning::{
     BUSY_DISK_WAIT, DUE_BLOCK_GRACE, FREEZE_SLACK, PAUSE_STRAIN_WEIGHT, PIECES_FIRST, ROUND_TRIP_MIN,
@@ -264,7 +264,7 @@ impl Core {
             self.outbox.send_to(holder, &Message::Request(request));
         }
         let (epoch, sequence) = (self.epoch_number(), Sequence(u64::MAX));
-        let answer_time = 2 * (outlook.round_trip + self.peers.queueing(self.now)) + crate::tuning::TICK;
+        let answer_time = reports::answer_time(outlook.round_trip + self.peers.queueing(self.now));
         for (holder, mut missing) in self.mempool.asks(outlook, answer_time) {
             while !missing.is_empty() {
                 let batches = take_request(&mut missing);

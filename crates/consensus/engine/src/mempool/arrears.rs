@@ -22,6 +22,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use super::deadline::Work;
+use super::reports::asking_time;
 use crate::Map;
 use crate::tuning::{SYNC_MEMORY, TICK, TURN_ROUND_TRIPS, TURN_SLACK, TURN_SYNCS};
 
@@ -72,7 +73,9 @@ impl Arrears {
             let turns = (backlog_bytes * self.validators) as f64 / ORDERED_BYTES_PER_SECOND;
             // The leader may have to fetch the manifest first.
             let grace = if matches!(work, Work::Listed(..)) { wait } else { wait / 2 };
-            *is_past_grace.entry(origin).or_default() |= owed_for > grace + Duration::from_secs_f64(turns);
+            let asking = if let Work::Owed(id) = work { asking_time(id, round_trip) } else { Duration::ZERO };
+            *is_past_grace.entry(origin).or_default() |=
+                owed_for > grace + asking.max(Duration::from_secs_f64(turns));
         }
         for (_, arrears) in
             self.by_origin.iter_mut().filter(|(origin, _)| !is_past_grace.contains_key(origin))
@@ -108,6 +111,23 @@ mod tests {
     #[test]
     fn a_batch_is_overdue_after_its_grace_and_two_waits() {
         assert_eq!(first_overdue(ms(60_000), 0, ms(0)), Some(ms(600 + 2400 + 50)));
+    }
+
+    #[test]
+    fn a_large_batch_has_the_time_in_which_its_leader_may_ask_only_liars() {
+        let (mut arrears, bytes) = (Arrears::new(Committee::new(7)), 20 << 10);
+        for tick in 0..1200 {
+            // Each is owed for half of a wait, and for two answers that never come.
+            let digest = Digest([(tick / 22) as u8; 32]);
+            let (work, origin) = (Work::Owed(BatchId { digest, bytes }), Some(ValidatorId(1)));
+            arrears.check(
+                Time(0) + TICK * tick,
+                ms(100),
+                ms(0),
+                vec![Owed { work, origin, backlog_bytes: bytes as usize }],
+            );
+            assert_eq!(arrears.overdue, None);
+        }
     }
 
     #[test]

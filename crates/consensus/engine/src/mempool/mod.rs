@@ -10,7 +10,7 @@ mod load;
 pub mod manifests;
 pub mod pool;
 pub mod quarantine;
-mod reports;
+pub mod reports;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -508,7 +508,8 @@ impl Mempool {
                 let (id, is_proposed) = (queued.id, progress.proposed.contains(&queued.id));
                 backlog_bytes += if is_proposed { 0 } else { id.bytes as usize };
                 if self.reports.is_owed(BatchRef { id, source }, outlook) {
-                    pending.push(shown(Work::Owed(id), backlog_bytes, is_proposed));
+                    let owed = shown(Work::Owed(id), backlog_bytes, is_proposed);
+                    pending.push(Pending { trip: owed.trip + reports::asking_time(id, round_trip), ..owed });
                 }
                 if source == self.me && !self.quarantine.applies(source, queued.id, queued.since) {
                     let (work, since, trip) = (Work::Own(id), queued.since, outlook.trip);

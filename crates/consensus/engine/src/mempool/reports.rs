@@ -20,6 +20,7 @@ use super::Outlook;
 use super::manifests::Manifests;
 use crate::Map;
 use crate::peers::heartbeat_interval;
+use crate::tuning::TICK;
 use crate::wire::{Holdings, Overdue, Request};
 
 /// In one validator's list, and in all lists together, since every validator hears and counts them all.
@@ -33,6 +34,16 @@ const FIRST_ASKS: usize = 3;
 /// For a larger batch it asks one holder, then those few, and only then more than can lie. A leader whose line is late
 /// lacks many such batches, and all those copies would keep it late.
 const COPIED_BYTES_MAX: u32 = 16 << 10;
+
+/// How long an honest holder takes to send a leader a batch, from when the leader asks.
+pub fn answer_time(round_trip: Duration) -> Duration {
+    2 * round_trip + TICK
+}
+
+/// How long a leader may ask none but liars for an owed batch. Whoever judges the leader must allow for that.
+pub fn asking_time(id: BatchId, round_trip: Duration) -> Duration {
+    if id.bytes > COPIED_BYTES_MAX { 2 * answer_time(round_trip) } else { Duration::ZERO }
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Count {

@@ -20,7 +20,11 @@ struct Plot {
 
 impl Plot {
     fn new(protocol: &'static str, validators: usize, far: usize) -> Self {
-        let mut cluster = evenly_spread(protocol, validators, millis(2));
+        Self::among(evenly_spread(protocol, validators, millis(2)), far)
+    }
+
+    fn among(mut cluster: Cluster, far: usize) -> Self {
+        let validators = cluster.everyone().len();
         let leader = cluster.leader().unwrap();
         let mut near = cluster.others(&[leader]);
         let liars = near.split_off(near.len() - (validators - 1) / 3);
@@ -49,7 +53,11 @@ impl Plot {
 
     /// A payment whose hash would have the leader ask the liars and the far validators before any other holder.
     fn bait(&mut self) -> Submission {
-        let payments = std::iter::repeat_with(|| self.cluster.payment(1));
+        self.bait_of(|cluster| cluster.payment(1))
+    }
+
+    fn bait_of(&mut self, payment: impl Fn(&mut Cluster) -> Submission) -> Submission {
+        let payments = std::iter::repeat_with(|| payment(&mut self.cluster));
         let mut baits = payments.filter(|payment| {
             let place = |holder: &MachineId| batch_of(payment).id().digest.0[*holder];
             self.liars.iter().chain(&self.far).map(place).max() < self.near.iter().map(place).min()
@@ -113,4 +121,16 @@ fn a_leader_asks_near_holders_for_a_batch_that_it_owes() {
         plot.show(&withheld);
         plot.expect_the_leader_to_order(&withheld);
     });
+}
+
+/// A leader asks only a few holders for a large batch at first, and those all lie.
+#[test]
+fn a_large_batch_that_liars_keep_from_the_leader_does_not_cost_it_its_place() {
+    for protocol in ["pbft", "panel"] {
+        let mut plot = Plot::among(evenly_spread(protocol, 10, millis(75)), 0);
+        let withheld = plot.bait_of(|cluster| cluster.tagged_payment(300));
+        assert!(batch_of(&withheld).id().bytes > 16 << 10);
+        plot.show(&withheld);
+        plot.expect_the_leader_to_order(&withheld);
+    }
 }
