@@ -168,7 +168,8 @@ pub enum Message {
     AskCovers(Label),
     /// Answers [`Request::Bundle`]. Since wire version 9.
     Bundle(Bundle),
-    /// Whether the sender is catching up, and wants no pieces meanwhile. A new link begins with no. Since wire version 9.
+    /// Whether the sender is catching up, and wants no pieces meanwhile. A yes must be repeated, and a new link begins with no.
+    /// Since wire version 9.
     OffStream(bool),
 }
 

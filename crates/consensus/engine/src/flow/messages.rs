@@ -138,7 +138,7 @@ impl Core {
                 }
                 None => self.peers.convict(self.now, from, &"its bundle holds no batches"),
             },
-            Message::OffStream(is_off) => self.peers[from].is_off_stream = is_off,
+            Message::OffStream(is_off) => self.on_off_stream(from, is_off),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
             Message::Shown(batches) => self.on_shown(from, batches),

@@ -57,6 +57,7 @@ impl Core {
                 .unwrap_or_default()
                 .min(FLAT_SPREAD_MAX),
             is_dated: live.iter().any(is_dated),
+            is_rejoining: self.is_rejoining(),
         };
         self.router.is_line_narrow = peers.line.is_narrow();
         self.router.busy =

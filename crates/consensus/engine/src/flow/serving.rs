@@ -25,10 +25,11 @@ impl Core {
         let guides = self.guides();
         // A laggard's pieces have come and gone. If it waited for them once for each pipeline that it gathers, it would
         // gain nothing on a busy network.
-        let may_be_in_pieces = self.router.awaits_pieces() && !is_behind && self.lag() < tuning::PIECES_FIRST;
+        let (is_off_stream, busy) = (self.is_off_stream(), self.router.busy);
+        let may_be_in_pieces =
+            self.router.awaits_pieces() && !is_behind && !is_off_stream && self.lag() < tuning::PIECES_FIRST;
         let patience = if may_be_in_pieces { tuning::PIECES_FIRST } else { ms(0) };
         let patience = patience.max(self.peers.line.delay());
-        let (is_off_stream, busy) = (self.is_off_stream(), self.router.busy);
         let Self { now, chain, mempool: Mempool { pool, arrears, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
             now: *now,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use switchyard_protocol::Probation;
 
 use super::*;
+use crate::tuning::PIECE_LIFETIME;
 use crate::wire::dialect::LAGGARDS_WIRE_MIN;
 
 /// About a tenth of a second on a busy network. A validator that stays further behind is in no quorum.
@@ -29,6 +30,9 @@ const SPAN: Duration = ms(500);
 const DOUBLED_SPANS_MAX: u32 = 3;
 /// Less than this in a span fills no line that could carry a busy network.
 const DOUBLED_BYTES_MIN: usize = 256 << 10;
+/// Any frame may be lost. So a laggard repeats that it is off the stream, and its peers believe that only for a while.
+const REPEAT: Duration = ms(1000);
+const BELIEVED: Duration = ms(3000);
 
 #[derive(Default)]
 pub struct Stream {
@@ -39,6 +43,7 @@ pub struct Stream {
     goal: Option<(Height, Time)>,
     /// When it was last too far behind to have any use for pieces.
     far: Time,
+    last_off: Option<Time>,
     span_began: Time,
     pub piece_bytes: usize,
     pub fetched_bytes: usize,
@@ -61,6 +66,10 @@ impl Stream {
 impl Core {
     pub(super) fn is_off_stream(&self) -> bool {
         self.peers[self.me()].is_off_stream
+    }
+
+    pub(super) fn is_rejoining(&self) -> bool {
+        !self.is_behind() && self.stream.last_off.is_some_and(|then| self.now - then < PIECE_LIFETIME)
     }
 
     /// Call it every tick.
@@ -87,15 +96,25 @@ impl Core {
         if is_off && (is_far || !was_off) {
             (stream.far, stream.doubled_spans) = (now, 0);
         }
+        stream.last_off = is_off.then_some(now).or(stream.last_off);
         if is_off != was_off {
             tracing::info!(
                 is_off,
                 blocks_behind = self.blocks_behind(),
                 "leaving or joining the live stream"
             );
-            self.peers[me].is_off_stream = is_off;
+        }
+        if is_off != was_off || is_off && now - self.peers[me].told_of_stream >= REPEAT {
+            self.on_off_stream(me, is_off);
             self.peers.linked().iter().for_each(|peer| self.tell_of_stream(peer));
         }
+        for peer in self.peers.others().collect::<ValidatorSet>().iter() {
+            self.peers[peer].is_off_stream &= now - self.peers[peer].told_of_stream < BELIEVED;
+        }
+    }
+
+    pub(super) fn on_off_stream(&mut self, validator: ValidatorId, is_off: bool) {
+        (self.peers[validator].is_off_stream, self.peers[validator].told_of_stream) = (is_off, self.now);
     }
 
     pub(super) fn tell_of_stream(&mut self, peer: ValidatorId) {

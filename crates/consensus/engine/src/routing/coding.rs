@@ -1,15 +1,22 @@
 //! Gives the [coder](crate::coder) the parcels that are to be cut or rebuilt, and takes them back.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use switchyard_types::*;
 
 use super::{Offence, Router};
 use crate::coder::{CodeJob, Coded, News, Tables};
+use crate::peers::debt::Debt;
 use crate::voting::outbox::Outbox;
 use crate::wire::{Abridger, Label, Parcel, Piece, RecentHolds, Unread};
 use crate::{Deal, Output, Route};
 
 /// A job takes no further parcel to rebuild once those that it has may come to so much. The same goes for its news.
 const JOB_BYTES_MAX: usize = 2 << 20;
+/// A peer's joining has all keys told again, but only so often. Otherwise liars would keep leaving and rejoining.
+const JOINING_PRICE: Duration = Duration::from_secs(10);
+const JOINING_BURST: Duration = Duration::from_secs(30);
 
 pub struct Coding {
     /// None while a job is out.
@@ -24,7 +31,8 @@ pub struct Coding {
     /// What the job that is out may hold of others' parcels.
     pub bytes: usize,
     /// See [`Abridger::joined`].
-    pub joined: Time,
+    joined: Time,
+    joinings: BTreeMap<ValidatorId, Debt>,
 }
 
 impl Default for Coding {
@@ -37,11 +45,19 @@ impl Default for Coding {
             deals: Vec::new(),
             bytes: 0,
             joined: Time(0),
+            joinings: BTreeMap::new(),
         }
     }
 }
 
 impl Coding {
+    /// `member` has joined this validator's plan.
+    pub fn note_joining(&mut self, now: Time, member: ValidatorId) {
+        if self.joinings.entry(member).or_default().try_charge(now, JOINING_PRICE, JOINING_BURST) {
+            self.joined = now;
+        }
+    }
+
     /// With the tables and the news for them.
     pub fn all_bytes(&self) -> usize {
         self.bytes + self.holds_bytes + self.news.bytes
@@ -53,6 +69,7 @@ impl Router {
     pub fn note_fetched(&mut self, batch: &Batch) {
         if self.affords_news(batch) {
             self.coding.news.fetched.push(batch.clone());
+            self.make_room();
         }
     }
 
@@ -63,20 +80,22 @@ impl Router {
                 self.coding.news.committed.push(batch.clone());
             }
         }
+        self.make_room();
     }
 
-    fn has_parcels(&self) -> bool {
-        self.hands.values().any(|hand| hand.has_parcels())
+    /// The first parcels that a laggard gets cite what it has fetched just before.
+    fn needs_holds(&self) -> bool {
+        self.company.is_rejoining || self.hands.values().any(|hand| hand.has_parcels())
     }
 
     fn affords_news(&mut self, batch: &Batch) -> bool {
-        let affords = self.coding.news.bytes < JOB_BYTES_MAX && self.has_parcels();
+        let affords = self.coding.news.bytes < JOB_BYTES_MAX && self.needs_holds();
         self.coding.news.bytes += usize::from(affords) * (batch.bytes().len() + size_of::<Batch>());
         affords
     }
 
     pub(super) fn forget_old_holds(&mut self, now: Time) {
-        if !self.has_parcels() {
+        if !self.needs_holds() {
             self.coding.news = News::default();
         }
         if let Some((_, holds)) = &mut self.coding.tables {

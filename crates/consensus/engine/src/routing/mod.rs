@@ -81,6 +81,8 @@ pub struct Company {
     pub queueing: Duration,
     /// The round trip to the farthest of the live.
     pub farthest: Duration,
+    /// This validator is off the stream and may soon rejoin, or has only just done so.
+    pub is_rejoining: bool,
 }
 
 pub struct Router {
@@ -273,10 +275,9 @@ impl Router {
 
     fn revise(&mut self, now: Time, place: (EpochNumber, Round, Sequence), outbox: &mut Outbox) {
         let circles = self.draw(now);
-        let is_new = |member| self.own_plan().is_some_and(|plan| plan.circle_of(member).is_none());
-        if circles.iter().flat_map(Circle::members).any(is_new) {
-            self.coding.joined = now;
-        }
+        let is_new = |&member: &_| self.own_plan().is_some_and(|plan| plan.circle_of(member).is_none());
+        let joiners: ValidatorSet = circles.iter().flat_map(Circle::members).filter(is_new).collect();
+        joiners.iter().for_each(|member| self.coding.note_joining(now, member));
         if self.own_plan().is_none_or(|plan| plan.epoch != place.0 || plan.circles != circles) {
             let crowd = self.committee.size().saturating_sub(REVISION_GAP_FROM) as u32;
             self.next_revision = now + REVISION_GAP_PER_VALIDATOR * crowd;

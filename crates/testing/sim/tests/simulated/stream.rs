@@ -64,3 +64,19 @@ fn a_restarted_validator_fetches_bundles_from_others_than_the_leader_and_the_bus
     println!("{spared} and {others} bundles, with {} bytes", fetched_bytes(&cluster, victim));
     assert!(others > 100 && spared * 10 < others);
 }
+
+#[test]
+fn a_validator_whose_word_that_it_has_caught_up_is_lost_is_let_in_all_the_same() {
+    let Night { mut cluster, victims, .. } = night();
+    let victim = *victims.iter().find(|&&victim| cluster.leader() != Some(victim)).unwrap();
+    cluster.kill(victim);
+    cluster.run_for(seconds(3));
+    let lost =
+        lie_with(&mut cluster, victim, |_, message| (message == Message::OffStream(false)).then(Vec::new));
+    cluster.restart(victim);
+    let is_left_out =
+        |cluster: &Cluster| cluster.status(cluster.leader().unwrap()).unwrap().peers[victim].off_stream;
+    cluster.expect("it leaves", seconds(3), is_left_out);
+    cluster.expect("it is let in", seconds(10), |cluster| !is_left_out(cluster));
+    assert!(lost.get() > 0);
+}

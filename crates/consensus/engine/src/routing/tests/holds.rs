@@ -149,6 +149,63 @@ fn a_validator_that_has_missed_a_batch_reads_all_that_followed_once_it_has_fetch
 }
 
 #[test]
+fn a_validator_that_rejoins_the_stream_reads_parcels_that_cite_what_it_fetched_before() {
+    let (mut network, laggard) = (Network::with_busy_origins(), ValidatorId(0));
+    network.routers.iter_mut().for_each(|router| _ = router.company.live.remove(laggard));
+    network.routers[0].company.is_rejoining = true;
+    assert_eq!(network.deal_turn(1).0, VALIDATORS - 2);
+    network.routers[0].note_fetched(&batch(1));
+    network.routers[0].forget_old_holds(network.now);
+    code(&mut network.routers[0], network.now, &network.epochs, &mut Outbox::default()).unwrap();
+    network.commit_turn(1, &[]);
+    network.now = network.now + TICK;
+    network.routers.iter_mut().for_each(|router| _ = router.company.live.insert(laggard));
+    // The payees' origin has dealt nothing yet, and learns what it may cite only as an author.
+    network.deal_batch(PAYEES_ORIGIN, 20_000);
+    network.routers[PAYEES_ORIGIN.index()].note_committed(&[batch(1)]);
+    assert_eq!(network.deal_turn(2).0, VALIDATORS - 1);
+}
+
+#[test]
+fn liars_that_keep_leaving_and_rejoining_do_not_keep_the_keys_travelling() {
+    let mut network = Network::with_busy_origins();
+    let first = network.warm_up();
+    let mut bytes_of = |turns: std::ops::Range<u64>, liars: &[u16]| {
+        let deal = |turn: u64| {
+            network.now = network.now + TICK / 2;
+            for live in network.routers.iter_mut().map(|router| &mut router.company.live) {
+                liars.iter().for_each(|&liar| _ = live.insert(ValidatorId(liar)));
+                liars
+                    .iter()
+                    .skip(turn as usize / 2 % 2)
+                    .take(1)
+                    .for_each(|&liar| _ = live.remove(ValidatorId(liar)));
+            }
+            let (_, bytes) = network.deal_turn(turn);
+            network.commit_turn(turn, &[]);
+            bytes
+        };
+        turns.map(deal).skip(40).sum::<usize>()
+    };
+    let [calm, troubled] = [bytes_of(first..first + 80, &[]), bytes_of(first + 80..first + 160, &[10, 11])];
+    assert!(troubled < calm * 21 / 20, "{troubled} bytes against {calm}");
+}
+
+#[test]
+fn news_of_holds_takes_its_room_from_the_parcels() {
+    let mut network = Network::with_busy_origins();
+    let epoch = network.epoch();
+    let (leader, outbox) = (&mut network.routers[LEADER.index()], &mut Outbox::default());
+    assert!(leader.open(network.now, epoch, Round(0), outbox));
+    for turn in 1..300 {
+        leader.deal(network.now, Parcel::Batch(batch(turn), BatchNumber(turn)));
+        code(leader, network.now, &network.epochs, outbox).unwrap();
+    }
+    leader.note_committed(&Vec::from_iter((1..40).map(batch)));
+    assert!(leader.bytes() <= ALL_PIECES_BYTES_MAX, "it holds {} bytes", leader.bytes());
+}
+
+#[test]
 fn a_batch_that_a_busy_liar_deals_to_one_origin_alone_keeps_nobody_from_reading_that_origins() {
     let mut network = Network::with_busy_origins();
     let turn = network.warm_up();
