@@ -679,7 +679,13 @@ fn nothing_has_tiers_while_a_peer_speaks_wire_version_8_and_all_is_still_mended(
 
 #[test]
 fn a_piece_is_read_in_place_exactly_if_it_decodes() {
-    let frame = Network::new().cut(1, vec![7; 3]).remove(0);
+    let signed = Network::new().cut(1, vec![7; 3]).remove(0);
+    let Ok(Message::Piece(piece)) = Message::decode(&signed) else { panic!("not a piece") };
+    let bare = Message::Piece(Box::new(Piece { signature: None, ..*piece })).encode();
+    [signed, bare].iter().for_each(|frame| expect_damage_to_read_as_it_decodes(frame));
+}
+
+fn expect_damage_to_read_as_it_decodes(frame: &[u8]) {
     let changes = (0..frame.len()).flat_map(|place| [0, 1, 2, 15, 255].map(|byte| (place, byte)));
     let changed = changes.map(|(place, byte)| [&frame[..place], &[byte], &frame[place + 1..]].concat());
     for frame in changed.chain((0..frame.len()).map(|end| frame[..end].to_vec())) {

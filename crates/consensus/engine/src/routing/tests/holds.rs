@@ -151,7 +151,7 @@ fn a_validator_that_has_missed_a_batch_reads_all_that_followed_once_it_has_fetch
 #[test]
 fn a_validator_that_rejoins_the_stream_reads_parcels_that_cite_what_it_fetched_before() {
     let (mut network, laggard) = (Network::with_busy_origins(), ValidatorId(0));
-    network.routers.iter_mut().for_each(|router| _ = router.company.live.remove(laggard));
+    network.routers.iter_mut().for_each(|router| router.company.live.remove(laggard));
     network.routers[0].company.is_rejoining = true;
     assert_eq!(network.deal_turn(1).0, VALIDATORS - 2);
     network.routers[0].note_fetched(&batch(1));
@@ -179,7 +179,7 @@ fn liars_that_keep_leaving_and_rejoining_do_not_keep_the_keys_travelling() {
                     .iter()
                     .skip(turn as usize / 2 % 2)
                     .take(1)
-                    .for_each(|&liar| _ = live.remove(ValidatorId(liar)));
+                    .for_each(|&liar| live.remove(ValidatorId(liar)));
             }
             let (_, bytes) = network.deal_turn(turn);
             network.commit_turn(turn, &[]);
@@ -273,4 +273,23 @@ fn a_damaged_parcel_that_cites_gives_no_other_batch() {
                 .map_or(place < whole.len(), |its| its.batches() == parcel.batches())
         );
     }
+}
+
+/// The pinned frames do not show how a parcel is cut and proved, or how its batches are abridged. Packing is left out, since
+/// its bytes may change with the compressor's release.
+#[test]
+fn wire_version_9_keeps_its_shapes_covers_and_citations() {
+    let (network, domain) = (Network::new(), HashDomain::new("pinned"));
+    let label = Label { author: LEADER, start: 1, epoch: network.epoch(), plan: 2, serial: 3 };
+    let (id, key) = (Digest([4; 32]), &network.key);
+    let frames = [5_000, 32 << 10, (32 << 10) + 1, 400_000].map(|bytes| {
+        let contents = (0..bytes).map(|place| (place % 251) as u8).collect();
+        Piece::cut_to(&id, key, label, Shape::new(bytes, true).unwrap(), contents).concat()
+    });
+    let mut holds = RecentHolds::default();
+    holds.add(Time(0), &batch(1), Source::Stream);
+    holds.note_commit(batch(1).id());
+    let abridged = crate::wire::Abridger::default().abridge_citing(Time(0), &[batch(2)], &holds);
+    let digests = [domain.hash_value(&frames), domain.hash_value(&abridged)];
+    assert_eq!(digests.map(|digest| hex::encode(&digest.0[..8])), ["423ae470ec3bcc21", "97e490fc79c2d30f"]);
 }
