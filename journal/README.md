@@ -127,6 +127,7 @@ The decisions that still hold come first in each group.
 
 - [A referee of sealed ancestors, and lies against the new rules](checks/a-referee-of-sealed-ancestors.md)
 - [A second reading of the trail, bare claims and the majority's summons](checks/reading-the-majoritys-summons.md)
+- [Lies against covers, bundles and patience](checks/lies-against-covers-bundles-and-patience.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
 - [Replaced fault tests, and a reading of the heirs](checks/replaced-fault-tests.md)
