@@ -175,7 +175,7 @@ impl Client {
         }
     }
 
-    /// The rows prove whether there is such a line, so no source's refusal is believed.
+    /// The rows prove whether there is such a line, so no single source's refusal is believed.
     pub(crate) async fn row_proof(&self, height: Height, index: u32) -> Result<Option<LineProof>, Error> {
         let read = || async {
             let (_, rows) = self.rows_at(height).await?;
@@ -183,7 +183,14 @@ impl Client {
                 return Ok(None);
             }
             let client = self.for_bulk();
-            client.read(None, |link| ask_line(client.clone(), link, height, index)).await.map(Some)
+            match client.read(None, |link| ask_line(client.clone(), link, height, index)).await {
+                // Nothing has been sent that could still settle.
+                Err(Error::Unknown { last: Some(cause @ Cause::Unauthorised), .. }) => {
+                    let detail = "the line is final, but its receipt would give others' lines away".into();
+                    Err(Error::Refused { cause, detail })
+                }
+                proof => proof.map(Some),
+            }
         };
         self.standing(None, read).await
     }

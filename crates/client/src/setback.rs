@@ -23,7 +23,10 @@ const TLS_FAILURES: [(&str, &str); 11] = [
         "this client's certificate, or an authority's above it, has expired or is not valid yet",
     ),
     ("CertificateRevoked", "this client's certificate, or an authority's above it, is revoked"),
-    ("alert: UnknownCA", "it does not admit this client: its member must add client.pem to its clients.pem"),
+    (
+        "alert: UnknownCA",
+        "it does not admit this client: its member must add client.pem to its clients.pem, but an institution's belongs only in its record",
+    ),
     ("received fatal alert", "it does not admit this client, whose certificate it cannot use"),
     ("InvalidContentType", "it does not serve TLS, which this client uses since its folder holds api-ca.pem"),
     ("frame with invalid size", "it may want TLS, which needs api-ca.pem, client.pem and client.key"),

@@ -1,7 +1,7 @@
 //! The receipt of one line. Several callers' lines share a submission, so a receipt must show no other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_client::{Client, Confirmation, LineProof, Movement};
+use switchyard_client::{Cause, Client, Confirmation, LineProof, Movement};
 use switchyard_types::*;
 
 use super::booked::Booked;
@@ -82,7 +82,12 @@ impl Adapter {
         {
             return Err(missing());
         }
-        let proved = self.client.line_proof(height, index).await?.ok_or_else(missing)?;
+        let proved = match self.client.line_proof(height, index).await {
+            Err(withheld) if withheld.is_refusal(Cause::Unauthorised) => {
+                return Err(Kind::Forbidden.because(withheld));
+            }
+            proved => proved?.ok_or_else(missing)?,
+        };
         let line = match &proved {
             LineProof::Whole(whole) => whole.line(),
             LineProof::OneOfMany(receipt) => receipt.line.as_ref(),

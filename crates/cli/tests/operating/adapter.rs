@@ -12,9 +12,12 @@ mod service;
 use rustix::process::Signal;
 use serde_json::json;
 use switchyard_harness::ports::Host;
+use switchyard_harness::testnet::Spec;
+use switchyard_types::FaultModel;
 
 use self::messages::*;
 use self::service::{Adapter, edit_database, let_go_of};
+use crate::banks;
 use crate::fixture::{Net, signal};
 use crate::given_up::{ALL, Doomed};
 
@@ -69,6 +72,53 @@ fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
         assert_eq!(adapter.follow(&mut "0".into()).len(), 3 + paused);
     }
     assert_eq!(doomed.run("balance 9").done()["balance"], 1006);
+}
+
+#[test]
+fn a_bank_whose_record_is_reopened_with_another_account_after_a_loss_learns_that_accounts_past() {
+    const BANK: &str = "AAAADEFF";
+    let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+    spec.test.opening_balance = 1000;
+    let mut net = banks::with_tls(&spec);
+    net.start_all();
+    let start = |net: &Net, dir: &str, options: &str| {
+        let line = format!("adapter --member 1 --dir {dir} --listen 127.0.0.1:0 --timeout 100 {options}");
+        Adapter::start(net.folder.command(&line))
+    };
+    let order = |from: u32| json!({"from": from, "to": 3, "amount": "1", "currency": "XXX"});
+    net.folder.run("overseer now --overseer 3").done();
+    start(&net, "member", "").pay("old", &order(9)).json(200);
+    net.folder.run("transfer --from 2 --to 9 --amount 7").done();
+    banks::prepare_bank(&net.folder, BANK);
+    net.folder.run(&format!("institution enrol --bics {BANK} --sponsor 1")).done();
+    crate::observers::fixture::await_that("the epochs are noted", || {
+        ALL.iter().all(|its| net.folder.path(format!("validator-{its}/epochs")).exists())
+    });
+    let (mut doomed, as_bank) = (Doomed::of(net), banks::as_bank(BANK));
+    banks::open(&doomed.net.folder, BANK, 5, "127.0.0.1:1");
+    start(&doomed.net, "stopped", &as_bank).pay("undone", &order(5)).json(200);
+    let running = start(&doomed.net, "running", &as_bank);
+    assert_eq!(running.pay("undone", &order(5)).json(200)["repeat"], true);
+
+    crate::suspension::lose(&mut doomed);
+    let post = format!("institution post {BANK} --accounts 9,5 --adapter http://127.0.0.1:1");
+    doomed.run(&format!("{post} --client-certificates {BANK}/client.pem")).done();
+    doomed.net.folder.resume_members();
+    banks::await_admission(&doomed.net.folder, BANK, true);
+    let knows_the_past = |adapter: &Adapter| {
+        adapter.accept_gaps();
+        assert_eq!(adapter.pay("old", &order(9)).json(200)["repeat"], true);
+        let amounts = Vec::from_iter(adapter.follow(&mut "0".into()).iter().map(|its| its["amount"].clone()));
+        assert_eq!(amounts, ["1", "7"]);
+    };
+    knows_the_past(&running);
+    drop(running);
+    let restarted = start(&doomed.net, "stopped", &as_bank);
+    knows_the_past(&restarted);
+    for repeat in [false, true] {
+        assert_eq!(restarted.pay("undone", &order(5)).json(200)["repeat"], repeat);
+    }
+    assert_eq!(doomed.run("balance 3").done()["balance"], 1002);
 }
 
 #[test]

@@ -6,7 +6,9 @@ use futures_util::{StreamExt, stream};
 use prost::Message;
 use switchyard_api::question::Call;
 use switchyard_api::*;
-use switchyard_client::{Client, Error, Feed, HoldAnswer, Holder, LineProof, Network, Options, Proofs, Row};
+use switchyard_client::{
+    Client, Error, Feed, HoldAnswer, Holder, Job, LineProof, Network, Options, Proofs, Row,
+};
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 use tokio::runtime::Runtime;
@@ -78,9 +80,7 @@ impl Planted {
             [encode(&number), number.encode_to_vec()[1..].to_vec(), number.to_string().into_bytes()]
         };
         let numbers = [AMOUNT, OPENING + AMOUNT, OPENING - 2 * AMOUNT - 7].into_iter().flat_map(forms);
-        numbers
-            .chain([TAG.to_vec(), REFERENCE.into()])
-            .any(|secret| reply.windows(secret.len()).any(|its| its == secret))
+        numbers.chain([TAG.to_vec(), REFERENCE.into()]).any(|secret| contains(reply, &secret))
     }
 
     /// The questions of one call that aim at it. A new call fails here until somebody has thought about it.
@@ -270,6 +270,7 @@ fn no_call_shows_an_institution_a_strangers_amount_tag_reference_or_balance() {
         folder.run(&format!("balance 5 {} {through}", as_bank(BANK))).exit == 0
     });
     folder.run(&format!("balance 6 {} {through}", as_bank(RIVAL))).fails(3, "does not admit");
+    folder.run(&format!("balance 6 {} {through}", as_bank(RIVAL))).fails(3, "belongs only in its record");
     let manual = include_str!("../../../../docs/operations/institutions.md");
     assert_eq!(calls().find(|call| !manual.contains(&format!("`{call}`"))), None);
 
@@ -359,6 +360,115 @@ fn a_receipt_that_a_shared_key_has_signed_for_others_too_stays_hidden() {
     });
 }
 
+/// What `call` gets from one validator, both plainly and as a question.
+async fn replies_to(bank: &Client, call: Call) -> Vec<u8> {
+    let mut api = bank.api(ValidatorId(1)).unwrap();
+    let plain = match call.clone() {
+        Call::GetAccounts(request) => bytes_of(api.get_accounts(request).await),
+        Call::GetLine(request) => bytes_of(api.get_line(request).await),
+        _ => unreachable!(),
+    };
+    let question = Question { challenge: Default::default(), call: Some(call.for_institution(BANK)) };
+    let request = WitnessRequest { question: question.encode_to_vec().into(), validator: Some(2) };
+    [plain, bytes_of(api.witness(request).await)].concat()
+}
+
+fn contains(reply: &[u8], secret: &[u8]) -> bool {
+    reply.windows(secret.len()).any(|its| its == secret)
+}
+
+#[test]
+fn no_read_of_accounts_shows_the_root_of_the_balances() {
+    let net = start();
+    enrol(&net.folder, BANK, 5, NOWHERE);
+    net.folder.with_client(async |member, _| {
+        let reply = member.api(ValidatorId(1)).unwrap().get_currencies(CurrenciesRequest::default()).await;
+        let CurrenciesProof { summary, .. } = borsh::from_slice(&reply.unwrap().get_ref().proof).unwrap();
+        let bank = client_of(&net.folder, BANK);
+        for (accounts, flags) in [vec![], vec![5]].iter().flat_map(|its| (0..16).map(move |n| (its, n))) {
+            let [without_proofs, with_missing, joint_proof, balances_only] =
+                [1, 2, 4, 8].map(|flag| flags & flag != 0);
+            let request = AccountsRequest {
+                accounts: accounts.clone(),
+                height: None,
+                nonce: Default::default(),
+                without_proofs,
+                with_missing,
+                joint_proof,
+                balances_only,
+            };
+            let replies = replies_to(&bank, Call::GetAccounts(request.clone())).await;
+            assert!(!contains(&replies, &summary.tables[0].0), "{request:?}");
+        }
+    });
+}
+
+#[test]
+fn no_receipt_lets_a_payee_test_its_guess_of_the_rest_of_a_list() {
+    let net = start();
+    enrol(&net.folder, BANK, 5, NOWHERE);
+    net.folder.with_client(async |member, keys| {
+        let bank = client_of(&net.folder, BANK);
+        // Each payer has its own key, and so its own submission.
+        let lists = [vec![transfer(6, 5, 7)], vec![transfer(6, 5, 8), transfer(7, 4, AMOUNT)]];
+        for (list, is_shown) in lists.into_iter().zip([true, false]) {
+            let first = member.latest_header().await.unwrap().height.next();
+            let job = Job::new(list.len().to_string(), list.clone());
+            _ = member.pay_list(keys.clone(), &job).await.unwrap();
+            let last = member.latest_header().await.unwrap().height;
+            let feed = bank.feed(Holder::Member(ValidatorId(1)), first, Some(last), None).await.unwrap();
+            let Row { height, index, .. } = rows_of(feed).await[0];
+            let replies = replies_to(&bank, Call::GetLine(LineRequest { height: height.0, index })).await;
+            assert_eq!(contains(&replies, &Name::of_job("", &Action::Transfers(list)).job), is_shown);
+            match bank.line_proof(height, index).await {
+                Ok(proof) => assert!(is_shown && proof.is_some()),
+                Err(error) => assert!(!is_shown && error.is_refusal(Cause::Unauthorised), "{error}"),
+            }
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the header confirms the guess")]
+fn a_payee_cannot_guess_the_expired_hold_of_a_stranger_in_the_same_submission() {
+    let net = start();
+    enrol(&net.folder, BANK, 5, NOWHERE);
+    net.folder.with_client(async |member, _| {
+        let bank = client_of(&net.folder, BANK);
+        let key = member.network().genesis.test.unwrap().key(TestKey::Account(AccountId(6)));
+        member.connect().await;
+        let mut life = Duration::from_secs(1);
+        let height = loop {
+            life *= 2;
+            let hold = Line::new(Operation::Hold { until: member.id_time() + life }, transfer(6, 4, 250));
+            let submission = member.sign(&key, None, Action::Lines(vec![transfer(6, 5, 7).into(), hold]));
+            let receipt = member.submit(&submission, None).await.unwrap();
+            if receipt.entry().outcomes[1] == Outcome::Held {
+                break receipt.height();
+            }
+        };
+        let (placed, rows) = bank.rows_at(height).await.unwrap();
+        let generation = placed.generation.unwrap();
+        let hold = hold_id(generation.mark(), AccountId(6), rows[0].id, 1);
+        let mut header = placed;
+        while header.due().is_some() {
+            while bank.latest_header().await.unwrap().height <= header.height {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            header = bank.header(header.height.next()).await.unwrap().0;
+        }
+        let fits = |&(payee, amount): &(u32, u64)| {
+            let (payer, payee, labels) = (AccountId(6), AccountId(payee), HoldLabels::BLANK);
+            let release = Release { payer, payee, amount, hold, labels }.submission(header.time, generation);
+            let mut leaves = Leaves::default();
+            leaves.push(&release, &encode(&release), 0, &[Outcome::Released]);
+            leaves.into_tree().root() == header.entries_root
+        };
+        let guess = (0..10).flat_map(|payee| (0..1000).map(move |amount| (payee, amount))).find(fits);
+        assert_eq!(guess, None, "the header confirms the guess");
+    });
+}
+
 async fn rows_of(mut feed: Feed) -> Vec<Row> {
     let mut rows = Vec::new();
     while let Some(run) = feed.next().await.unwrap() {
@@ -389,6 +499,7 @@ fn an_institution_pays_holds_and_deals_and_its_feed_has_what_whole_blocks_have()
     run(&format!("institution sign-off {BANK}")).done();
     run("balance 6").fails(1, "there is no account 6");
     run("block 1").fails(1, "for members");
+    run("status").fails(1, "for members");
     folder.run(&format!("balance 5 --net {BANK} --timeout 2")).fails(3, "--as-institution");
 
     folder.with_client(async |member, keys| {

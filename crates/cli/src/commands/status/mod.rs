@@ -97,6 +97,10 @@ struct Row {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let client = args.net.connect()?;
+    if client.is_institution() {
+        let message = "an institution cannot read the validators' status, which is for members. Ask its adapter's /v1/status";
+        return Err(Failure::refused("unauthorised", message));
+    }
     if let Some(files) = &client.network().tls {
         files.warnings()?.iter().for_each(|warning| note!("warning: {warning}"));
     }

@@ -64,6 +64,10 @@ fn two_banks_pay_each_other_and_a_standby_pays_nothing_again() {
     assert_eq!([receipt(index).status, receipt(index - 1).status], [200, 404]);
     let statement = a.get("/v1/accounts/1/statement?since=2020-01-01").json(200);
     assert!(statement.to_string().contains("9994.95"), "{statement}");
+    folder.write("apart.csv", "from,to,amount\n3,2,1\n4,5,1\n");
+    folder.run("submit apart.csv --name apart").done();
+    let apart = b.follow(&mut "0".into()).pop().unwrap();
+    b.get(&format!("/v1/receipts/{}/{}", apart["height"], apart["index"])).fails(403, "forbidden");
 
     let standby = start(folder, A, "standby", 1, "--standby");
     eventually(|| (folder.run("adapter promote --dir standby").exit == 0).then_some(()));

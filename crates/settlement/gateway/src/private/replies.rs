@@ -160,13 +160,18 @@ pub async fn line(asker: &Asker, asked: LineRequest, reply: LineReply) -> Result
     if asker.own_among(concerned, *height).await?.is_empty() {
         return Err(no_line(asked));
     }
-    if outcomes.len() == 1 || asker.has_made(&submission.content, *height).await? {
+    let content = &submission.content;
+    // A name has a hash of its whole job, against which the job's other lines could be guessed.
+    let is_whole_job = |name: &Name| name.job == Name::of_job("", &content.action).job;
+    if outcomes.len() == 1 && content.name.as_ref().is_none_or(is_whole_job)
+        || asker.has_made(content, *height).await?
+    {
         return Ok(reply);
     }
-    let old = || {
-        asker.context.refusal(Cause::Unauthorised, "a receipt from before version 3 would show others' lines")
+    let inseparable = || {
+        let detail = "this line cannot be proved apart from others' lines, so only its row is shown";
+        asker.context.refusal(Cause::Unauthorised, detail)
     };
-    Ok(LineReply {
-        proof: Some(line_reply::Proof::LineReceipt(encode(&receipt.of_line(number).ok_or_else(old)?).into())),
-    })
+    let receipt = receipt.of_line(number).ok_or_else(inseparable)?;
+    Ok(LineReply { proof: Some(line_reply::Proof::LineReceipt(encode(&receipt).into())) })
 }

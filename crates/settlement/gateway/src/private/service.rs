@@ -90,7 +90,14 @@ impl Validator for Private {
 
     async fn get_accounts(&self, mut request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         if request.get_ref().accounts.is_empty() {
-            return self.0.get_accounts(request).await;
+            // It asks only for a header. Even a proof of no balances would show the state's summary.
+            let header = |AccountsReply { height, finality, freshness, .. }| AccountsReply {
+                height,
+                finality,
+                freshness,
+                ..AccountsReply::default()
+            };
+            return Ok(self.0.get_accounts(request).await?.map(header));
         }
         let _held = read::lists::hold(&self.0.0, &crate::service::caller(&request), request.get_ref())?;
         let (asker, asked) = (self.asker(&request).await?, request.get_ref().clone());
