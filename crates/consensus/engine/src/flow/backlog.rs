@@ -62,5 +62,9 @@ impl Core {
         if is_ledger_late || is_check_late || self.peers.line.is_queueing() {
             self.backlog.last_seen = Some(self.now);
         }
+        let have_room = !is_ledger_late && !is_check_late && self.peers.line.is_clear();
+        let (outlook, tree) = (self.outlook(), &self.chain.tree);
+        let proposed = tree.ready().chain(tree.gathering()).flat_map(|node| &node.proposal.batches);
+        self.mempool.review_head_start(&outlook, proposed.copied(), have_room);
     }
 }

@@ -19,6 +19,8 @@ use crate::wire::{Holdings, Overdue, Request};
 /// A large network's leader is its busiest machine, and every origin that finds it late shows a batch to everybody.
 /// That makes it later, and its successor inherits the backlog. So each of a crowd gives the leader this much longer.
 const PATIENCE_PER_VALIDATOR: Duration = Duration::from_micros(3200);
+/// After a freeze, a validator's timers have run out and its peers' news is stale. It takes so long to read what has queued.
+const THAWING: Duration = Duration::from_secs(1);
 
 impl Core {
     pub(super) fn outlook(&self) -> Outlook {
@@ -98,15 +100,16 @@ impl Core {
         self.trails() || self.is_loaded() && self.peers[self.me()].slow
     }
 
-    /// Whether it hears no majority under a load. Either its own line has stopped, or too few are left to change the leader.
+    /// Whether it has just been frozen or hears no majority, under a load. Either the silence is its own, or too few are left to
+    /// change the leader.
     pub(super) fn is_deaf(&self) -> bool {
         let heard = self.peers.others().filter(|&peer| !self.is_silent(peer));
-        self.is_loaded() && heard.count() + 1 < self.peers.committee().quorum(FaultModel::Crash)
+        self.is_loaded()
+            && (self.now - self.peers.thawed < THAWING
+                || heard.count() + 1 < self.peers.committee().quorum(FaultModel::Crash))
     }
 
     fn review_mempool(&mut self) {
-        let is_away = |origin| self.peers[origin].slow || self.is_silent(origin);
-        self.mempool.vacated_share = self.mempool.pool.credit.vacated_share(self.me(), is_away);
         let live = self.peers.committee().validators().filter(|&v| self.peers.is_live(self.now, v)).collect();
         self.work_stirred |= self.mempool.review(&self.outlook(), live);
     }
@@ -135,12 +138,15 @@ impl Core {
     }
 
     fn observe_leader(&mut self, leader: Option<ValidatorId>, round: Round) {
-        let had_leader = std::mem::replace(&mut self.leader, leader).is_some();
-        if let Some(heir) = leader.filter(|_| had_leader && self.has_steady_leader())
+        let last = std::mem::replace(&mut self.leader, leader);
+        if let Some(heir) = leader.filter(|_| last.is_some() && self.has_steady_leader())
             && self.mempool.deadline.pass_to(self.now, heir, round)
         {
             tracing::info!(%round, new_leader = heir.0, "the leader has made way for a better one");
             self.counters.leader_changes += 1;
+            if last == Some(self.me()) {
+                self.begin_bequest(heir);
+            }
         }
         let Some(leader) =
             leader.filter(|&leader| self.mempool.deadline.observe_leader(self.now, leader, round))
@@ -258,7 +264,8 @@ impl Core {
             self.outbox.send_to(holder, &Message::Request(request));
         }
         let (epoch, sequence) = (self.epoch_number(), Sequence(u64::MAX));
-        for (holder, mut missing) in self.mempool.asks(outlook) {
+        let answer_time = 2 * (outlook.round_trip + self.peers.queueing(self.now)) + crate::tuning::TICK;
+        for (holder, mut missing) in self.mempool.asks(outlook, answer_time) {
             while !missing.is_empty() {
                 let batches = take_request(&mut missing);
                 self.outbox.send_to(holder, &Message::Request(Request::Batches { epoch, sequence, batches }));

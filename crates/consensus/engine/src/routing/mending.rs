@@ -141,7 +141,9 @@ impl Router {
         if !self.flat.held_within(now, FLAT_RELAPSE) {
             self.flat = Probation::default();
         }
-        self.flat.sight(now, FLAT_FIRST, FLAT_MAX);
+        if self.flat.sight(now, FLAT_FIRST, FLAT_MAX) {
+            tracing::info!(span = ?self.flat.remaining(now), wanted_by = self.wanting_flat.len(), "dealing flat");
+        }
     }
 
     /// Deals flat for a while longer if more want that than can lie.

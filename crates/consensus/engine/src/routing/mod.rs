@@ -46,7 +46,7 @@ use self::hand::Hand;
 pub use self::hand::Offence;
 use self::repair::Repair;
 use self::sites::Sites;
-use crate::budget::ALL_PIECES_BYTES_MAX;
+use crate::budget::{ALL_PIECES_BYTES_MAX, PIECES_BYTES_MAX};
 use crate::peers::crowd;
 use crate::peers::debt::Debt;
 use crate::tuning::{PIECE_LIFETIME, PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
@@ -227,6 +227,7 @@ impl Router {
         self.company = company;
         self.sites.review(now, company.slow, distance);
         self.repair.review(now);
+        self.forget_old_holds(now);
         self.review_route(now);
         for hand in self.hands.values_mut() {
             (hand.neighbours.queueing, hand.wants.flat_spread) =
@@ -346,13 +347,14 @@ impl Router {
         }
     }
 
-    /// Of the authors that do not lead, whoever holds the most makes room.
+    /// Whoever holds the most makes room, but the leader last. The holds take from its part, or they would leave the others none.
     fn make_room(&mut self) {
-        let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.bytes);
+        let leaders_bytes = PIECES_BYTES_MAX - self.coding.holds_bytes;
+        let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.all_bytes());
         while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > room {
             let rank = |hand: &&mut Hand| {
                 let bytes = hand.sheddable_bytes();
-                (bytes > 0 && self.leader != Some(hand.author), bytes)
+                (bytes > 0 && (self.leader != Some(hand.author) || hand.bytes() > leaders_bytes), bytes)
             };
             self.hands.values_mut().max_by_key(rank).expect("some hand holds those bytes").shed();
         }
@@ -515,7 +517,8 @@ impl Router {
 
     /// Fills in the router's part of this validator's heartbeat to `peer`.
     pub fn report(&self, peer: ValidatorId, heartbeat: &mut Heartbeat) {
-        (heartbeat.dealt, heartbeat.blamed) = (self.dealt, self.blamed_before(peer));
+        // Everybody would ask for a parcel that still waits to be cut.
+        (heartbeat.dealt, heartbeat.blamed) = (self.coding.sent, self.blamed_before(peer));
         // A validator is not its own relay, so naming itself can mean something else.
         heartbeat.blamed.remove(self.me);
         if !self.company.is_dated && self.hands.get(&peer).is_some_and(|hand| hand.wants_flat()) {
@@ -561,7 +564,7 @@ impl Router {
     /// Whether pieces of the leader's or a busy origin's are expected.
     pub fn awaits_pieces(&self) -> bool {
         let mut hands = self.busy.iter().chain(self.leader).filter_map(|author| self.hands.get(&author));
-        self.coding.bytes > 0 || hands.any(|hand| hand.asking_due().is_some())
+        self.coding.bytes > 0 || hands.any(|hand| hand.asking_due().is_some() || hand.awaits_holds())
     }
 
     pub fn has_blamed_lately(&self, now: Time) -> bool {
@@ -569,6 +572,6 @@ impl Router {
     }
 
     pub fn bytes(&self) -> usize {
-        self.early.bytes() + self.coding.bytes + self.hands.values().map(Hand::bytes).sum::<usize>()
+        self.early.bytes() + self.coding.all_bytes() + self.hands.values().map(Hand::bytes).sum::<usize>()
     }
 }
