@@ -25,10 +25,11 @@ impl Core {
         let guides = self.guides();
         // A laggard's pieces have come and gone. If it waited for them once for each pipeline that it gathers, it would
         // gain nothing on a busy network.
-        let may_be_in_pieces = self.router.awaits_pieces() && !is_behind && self.lag() < tuning::PIECES_FIRST;
+        let (is_off_stream, busy) = (self.is_off_stream(), self.router.busy);
+        let may_be_in_pieces =
+            self.router.awaits_pieces() && !is_behind && !is_off_stream && self.lag() < tuning::PIECES_FIRST;
         let patience = if may_be_in_pieces { tuning::PIECES_FIRST } else { ms(0) };
         let patience = patience.max(self.peers.line.delay());
-        let (is_off_stream, busy) = (self.is_off_stream(), self.router.busy);
         let Self { now, chain, mempool: Mempool { pool, arrears, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
             now: *now,
@@ -81,11 +82,13 @@ impl Core {
     }
 
     pub(super) fn on_request(&mut self, from: ValidatorId, request: Request) {
+        self.redeal_wanted_batches(from, &request);
         self.counters.frames_dropped += u64::from(!self.server.enqueue(from, request));
     }
 
     pub(super) fn serve(&mut self) {
-        while let Some((peer, request)) = self.server.start(self.now) {
+        while let Some((peer, mut request)) = self.server.start(self.now) {
+            self.omit_redealt_batches(&mut request);
             match answer_from_memory(&request, &self.chain, &self.mempool) {
                 Some(messages) => self.on_served(peer, messages.iter().map(Message::encode).collect(), 0),
                 None => self.outbox.push(Output::Serve { peer, request }),
