@@ -622,6 +622,7 @@ The decisions that still hold come first in each group.
 - [A liar and a cut-off validator were enough witnesses](bugs/a-liar-and-a-cut-off-validator-as-witnesses.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A liar that trickled or flooded held a client](bugs/a-liar-that-trickled-or-flooded.md)
 - [A list of accounts without proofs believed anybody](bugs/a-list-of-accounts-believed-anybody.md)
+- [A long message looked like a slow validator](bugs/a-long-message-looked-like-a-slow-validator.md)
 - [A long receipt times out on a very slow line](bugs/a-long-receipt-times-out-on-a-very-slow-line.md)
 - [A member's feed lacked its accounts' notices](bugs/a-members-feed-lacked-its-accounts-notices.md)
 - [A reader got no statement up to now on an idle network](bugs/no-statement-for-a-reader-on-an-idle-network.md)

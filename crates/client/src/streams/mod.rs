@@ -13,7 +13,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use switchyard_api::{Cause, REQUEST_BYTES_MAX, Submissions};
+use switchyard_api::{Cause, Submissions};
 use switchyard_dispatch::{Dispatcher, Effect, End, Id, Request, Sent};
 use switchyard_types::{GenerationMark, ValidatorId, ValidatorSet};
 use tokio::sync::{mpsc, oneshot};
@@ -27,6 +27,9 @@ use crate::setback::Setback;
 
 /// How often open submissions are searched for those whose generation has ended.
 const GENERATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// A validator answers nothing of a message until it has all of it. On a slow line, a long message would look like a validator
+/// that passes its submissions over. Messages that are ready together still share their packets.
+const MESSAGE_BYTES_MAX: usize = 4 << 10;
 
 const _: () = assert!(switchyard_dispatch::FIRST_CREDIT_BYTES == switchyard_api::FIRST_CREDIT_BYTES);
 
@@ -231,7 +234,7 @@ impl Streams {
         let Some(running) = running.get_mut(&validator).filter(|running| running.serial == serial) else {
             return Poll::Ready(None);
         };
-        let submissions = dispatcher.take(self.began.elapsed(), validator, REQUEST_BYTES_MAX);
+        let submissions = dispatcher.take(self.began.elapsed(), validator, MESSAGE_BYTES_MAX);
         if submissions.is_empty() {
             running.writer = Some(context.waker().clone());
             return Poll::Pending;
