@@ -127,6 +127,7 @@ The decisions that still hold come first in each group.
 
 - [A referee of sealed ancestors, and lies against the new rules](checks/a-referee-of-sealed-ancestors.md)
 - [A second reading of the trail, bare claims and the majority's summons](checks/reading-the-majoritys-summons.md)
+- [Lies against covers, bundles and patience](checks/lies-against-covers-bundles-and-patience.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
 - [Replaced fault tests, and a reading of the heirs](checks/replaced-fault-tests.md)
@@ -578,6 +579,7 @@ The decisions that still hold come first in each group.
 **Checks**
 
 - [Six reports on long service](checks/six-reports-on-long-service.md)
+- [What an institution can learn](checks/what-an-institution-can-learn.md)
 
 ## Clients and reads
 
@@ -909,6 +911,7 @@ The decisions that still hold come first in each group.
 
 - [Banks across version 5](checks/banks-across-version-5.md)
 - [Standbys, roles, recalls and institutions](checks/banks-standbys-and-institutions.md)
+- [The adapter's checked files and its mirror](checks/the-adapters-checked-files-and-its-mirror.md)
 - [The adapter's new rules](checks/the-adapter-s-new-rules.md)
 - [Trying to make the adapter pay twice](checks/adapter-trial.md)
 
