@@ -20,6 +20,8 @@ use crate::witness::answer_in;
 use crate::{Client, Confirmation, Error};
 
 const CLOSING_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Each validator that is asked makes an empty block of its own, so the first has this long before others are.
+const CLOSING_TURN_MAX: Duration = Duration::from_secs(1);
 
 /// A block that this client has checked against its certificate.
 #[derive(Clone, Debug)]
@@ -115,6 +117,8 @@ impl Client {
         // they close nothing that is still to come, so it asks for each in turn.
         let present = Timestamp(crate::now().0.saturating_sub(limits::ID_EARLY_MAX.as_micros() as u64));
         let (mut ends, mut is_reader) = ([time.max(present), time], false);
+        let (first, turn_end) =
+            (self.any_validator(), Instant::now() + CLOSING_TURN_MAX.min(self.timeout / 4));
         loop {
             let newest = self.latest_header().await?;
             if newest.time >= time {
@@ -125,7 +129,7 @@ impl Client {
                 let why = if is_reader { ", and a client that may only read cannot close it" } else { "" };
                 return Err(Error::Behind { detail: format!("the period has not ended on the chain{why}") });
             }
-            // If this validator fails, another is asked in the next round.
+            let validator = if Instant::now() < turn_end { first } else { self.any_validator() };
             let request = HeightAtRequest { time_us: ends[0].0, close: true };
             let close = |link: Arc<Link>| async move {
                 // No observer can close a period, whatever it says.
@@ -133,7 +137,7 @@ impl Client {
                 Ok(link.api.clone().get_height_at(checked_by_client(request)).await?)
             };
             if !is_reader {
-                let asked = self.read(Some(self.any_validator()), close).await;
+                let asked = self.read(Some(validator), close).await;
                 is_reader = matches!(asked, Err(Error::Unknown { last: Some(Cause::ReadOnly), .. }));
             }
             ends.reverse();

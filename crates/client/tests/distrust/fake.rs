@@ -249,8 +249,8 @@ impl Fakes {
         *self.validators[validator].drips.lock()
     }
 
-    pub fn were_asked_to_close(&self) -> bool {
-        self.validators.iter().any(|fake| *fake.closings.lock() > 0)
+    pub fn asked_to_close(&self) -> usize {
+        self.validators.iter().filter(|fake| *fake.closings.lock() > 0).count()
     }
 
     /// The most reads that one validator has had.

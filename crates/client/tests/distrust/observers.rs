@@ -98,7 +98,7 @@ async fn an_observer_cannot_swallow_the_request_to_close_a_period() {
     let net = three_blocks(&[]);
     let client = observed(&net, &[Honest], true);
     let asked = async {
-        while !net.were_asked_to_close() {
+        while net.asked_to_close() == 0 {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };

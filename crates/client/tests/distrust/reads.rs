@@ -250,7 +250,7 @@ async fn a_statement_on_an_idle_network_has_every_block_of_the_last_proposal() {
     let net = Fakes::on(crate::ledger::Chain::in_version(FormatVersion::V4), &[]);
     net.chain.lock().order(net.payment(1, None)).unwrap();
     let show_the_rest = async {
-        while !net.were_asked_to_close() {
+        while net.asked_to_close() == 0 {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         let chain = &mut *net.chain.lock();
@@ -260,4 +260,17 @@ async fn a_statement_on_an_idle_network_has_every_block_of_the_last_proposal() {
     let holder = switchyard_client::Holder::Account(AccountId(1));
     let (statement, ()) = tokio::join!(net.client.statement(holder, Timestamp(0), None), show_the_rest);
     assert_eq!(statement.unwrap().closing.height, Height(2), "the statement is cut short");
+}
+
+/// Each validator that is asked makes an empty block of its own.
+#[tokio::test(start_paused = true)]
+async fn one_validator_gets_the_time_to_close_a_period_before_others_are_asked() {
+    crate::clock::tick_while_idle();
+    let net = three_blocks(&[]);
+    let end = net.client.latest_header().await.unwrap().time.next();
+    let mut closing = std::pin::pin!(net.client.close_period(end));
+    tokio::time::timeout(Duration::from_millis(900), &mut closing).await.unwrap_err();
+    assert_eq!(net.asked_to_close(), 1);
+    tokio::time::timeout(Duration::from_secs(3), closing).await.unwrap_err();
+    assert!(net.asked_to_close() > 1);
 }

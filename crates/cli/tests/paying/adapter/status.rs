@@ -98,6 +98,11 @@ fn questions_about_the_status_share_few_empty_blocks_and_an_adapter_makes_none_u
     }
     let last = height();
     assert!((1..=began.elapsed().as_secs() + 2).contains(&(last - first)), "from block {first} to {last}");
+    // A block that the last question has asked for may still be on its way. A payment at the same validator comes after it.
+    for validator in 0..4 {
+        net.folder.run(&format!("transfer --from 8 --to 9 --amount 1 --validator {validator}")).done();
+    }
+    let last = height();
     std::thread::sleep(std::time::Duration::from_secs(7));
     assert_eq!(height(), last);
 }
