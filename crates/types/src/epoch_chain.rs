@@ -287,6 +287,7 @@ impl EpochChain {
         reached.checked_sub(1).ok_or(ProofError::UnknownEpoch { epoch })
     }
 
+    /// A [twin](Self::has_twin_in) has the era too, so this shows only that the members and their keys are the same.
     pub fn has_era(&self, era: Era) -> bool {
         self.index_of(era.first).is_ok_and(|index| self.epochs[index].era() == era)
     }
@@ -339,12 +340,20 @@ impl EpochChain {
     }
 
     /// Whether `other` begins one of this chain's eras with another header. An era's id covers that header's parent alone, so
-    /// retired keys could make such a twin and have it commit to false ancestors. No recovery makes one.
+    /// retired keys could make such a twin and have it commit to false ancestors.
     pub fn has_twin_in(&self, other: &Self) -> bool {
+        self.twins_with(other).next().is_some()
+    }
+
+    pub(crate) fn twins_with<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = (&'a Header, &'a Header)> {
         let (handoffs, epochs) =
             (self.handoffs.iter().zip(&*other.handoffs), self.epochs.iter().zip(&other.epochs));
-        handoffs.zip(epochs.skip(1)).any(|((own, theirs), (own_next, their_next))| {
-            own.begins_era() && own_next.era() == their_next.era() && own.header != theirs.header
+        handoffs.zip(epochs.skip(1)).filter_map(|((own, theirs), (own_next, their_next))| {
+            (own.begins_era() && own_next.era() == their_next.era() && own.header != theirs.header)
+                .then_some((&own.header, &theirs.header))
         })
     }
 

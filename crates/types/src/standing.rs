@@ -114,11 +114,21 @@ impl EpochChain {
     }
 
     fn precedence_if(&self, theirs: &Self, is_believed: impl FnOnce(&Handoff) -> bool) -> Precedence {
-        match self.missed_recoveries(theirs).next_back().is_some_and(is_believed) {
+        let missed = self.missed_recoveries(theirs).next_back();
+        match missed.filter(|_| !self.has_forged_twin_in(theirs)).is_some_and(is_believed) {
             true if theirs.has_missed_a_recovery_of(self) => Precedence::Open,
             true => Precedence::Theirs,
             false => Precedence::Own,
         }
+    }
+
+    /// A true recovery holds on a forged [twin](Self::has_twin_in) too, and so must not bear it out. Twins are both true only if
+    /// one was just sealed, and a recovery that names it as its parent has made it final.
+    fn has_forged_twin_in(&self, theirs: &Self) -> bool {
+        let is_base = |chain: &Self, twin: &Header| {
+            chain.handoffs().recoveries().any(|its| its.header.parent == twin.hash())
+        };
+        self.twins_with(theirs).any(|(own, its)| !is_base(self, own) && !is_base(theirs, its))
     }
 
     /// Whether `theirs` is proved to stand in place of this chain.
@@ -129,13 +139,12 @@ impl EpochChain {
     /// Whether `theirs` has come to this chain's era, or has a recovery that may have given that era up. Otherwise it lies
     /// behind, or retired keys have made it.
     pub fn is_reached_by(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> bool {
-        theirs.has_era(self.current().era()) || self.precedence(theirs, decision) != Precedence::Own
+        theirs.has_every_era_of(self) || self.precedence(theirs, decision) != Precedence::Own
     }
 
     /// Whether `theirs` knows all that this chain does, or has given the rest up [by consent](Self::precedence_by_consent).
     pub fn is_overtaken_by(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> bool {
-        theirs.has_era(self.current().era())
-            || self.precedence_by_consent(theirs, decision) == Precedence::Theirs
+        theirs.has_every_era_of(self) || self.precedence_by_consent(theirs, decision) == Precedence::Theirs
     }
 
     /// Whether a decision on `base`, which is of the chain `kept`, would [give up a crash epoch](Undone::crash_epoch)

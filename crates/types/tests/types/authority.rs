@@ -403,3 +403,43 @@ fn known_bug_a_recovery_needs_the_memory_of_each_earlier_set_of_members() {
         "a quorum of the present members is not enough"
     );
 }
+
+/// Its last block is the twin of `chain`'s: it begins the same era, with another state.
+fn twin_of(chain: &History) -> History {
+    let mut twin = chain.clone();
+    twin.blocks.last_mut().unwrap().state_root = Digest([7; 32]);
+    let handoff = Handoff { header: twin.tip().clone(), certificate: twin.certificate(Round(0)) };
+    twin.epochs = chain.epochs.branch(&[handoff]).unwrap();
+    assert_eq!(twin.epochs.current().era(), chain.epochs.current().era());
+    twin
+}
+
+#[test]
+fn a_twin_has_not_reached_the_era_whose_id_it_has() {
+    let rekeyed = founded().with_new_keys(0..3);
+    let (checkpoint, twin) = (rekeyed.epochs.clone().pinned(), twin_of(&rekeyed).epochs);
+    assert!(!checkpoint.is_reached_by(&twin, None) && !checkpoint.is_overtaken_by(&twin, None));
+}
+
+/// The present keys' handoffs hold on a twin as they do on the true chain.
+#[test]
+fn a_true_recovery_bears_out_no_twin_before_it() {
+    let own = founded().with_new_keys(0..3).paid(1);
+    let recovered = own.recovered(&own.decision());
+    let mut forged = twin_of(&founded().with_new_keys(0..3)).epochs;
+    forged.extend(recovered.epochs.handoffs().last().unwrap()).unwrap();
+    assert!(own.epochs.gives_way_to(&recovered.epochs, None));
+    assert!(!own.epochs.gives_way_to(&forged, None));
+    assert!(own.epochs.pinned().discredits(&forged, recovered.tip().height, None));
+}
+
+/// A loss may build on a handoff that was only sealed, and whose rival was certified. A later loss may go back to that rival.
+#[test]
+fn a_recovery_bears_out_the_twin_on_which_it_builds() {
+    let certified = founded().with_new_keys(0..3);
+    let sealed = twin_of(&certified);
+    let first = sealed.recovered(&sealed.loss_of(&certified));
+    assert!(certified.epochs.gives_way_to(&first.epochs, None));
+    let backup = certified.paid(1);
+    assert!(first.epochs.gives_way_to(&backup.recovered(&backup.loss_of(&first)).epochs, None));
+}

@@ -42,7 +42,7 @@ fn require_covered(
             && checkpoint.newest_recovery().is_none_or(|its| decision.comes_after(its));
         return if is_ahead { Ok(()) } else { Err(refuse(&"it builds on a chain that it does not show")) };
     };
-    let later = shown.iter().filter(|its| its.has_era(checkpoint.current().era()));
+    let later = shown.iter().filter(|its| its.has_every_era_of(checkpoint));
     let known = later.chain([checkpoint]).collect();
     decision.judge(&Knowledge { held, carried_out: None, known, progress: None }).map_err(|its| refuse(&its))
 }

@@ -244,8 +244,8 @@ pub fn known<'a>(
     shown: &'a [EpochChain],
 ) -> Vec<&'a EpochChain> {
     let is_credible = |(chain, decision): &(&EpochChain, &Option<Approved<Decision>>)| {
-        let era = chain.current().era();
-        let knowers = answers.iter().filter(|its| its.chains().iter().any(|(chain, _)| chain.has_era(era)));
+        let knowers =
+            answers.iter().filter(|its| its.chains().iter().any(|(its, _)| its.has_every_era_of(chain)));
         let height = chain.handoffs().last().map_or(Height(0), |last| last.header.height);
         checkpoint.is_none_or(|checkpoint| {
             let members = checkpoint.current().committee();
@@ -275,9 +275,7 @@ pub fn lost<'a>(
     known: impl Iterator<Item = &'a EpochChain>,
 ) -> Vec<EpochChain> {
     let leads_on = |its: &EpochChain| {
-        !its.has_missed_a_recovery_of(kept)
-            && its.has_era(kept.current().era())
-            && its.current().epoch > epoch
+        !its.has_missed_a_recovery_of(kept) && its.has_every_era_of(kept) && its.current().epoch > epoch
     };
     let mut lost: Vec<_> = known.filter(|its| kept.has_missed_a_recovery_of(its) || leads_on(its)).collect();
     lost.sort_by_key(|its| {

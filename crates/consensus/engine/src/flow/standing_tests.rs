@@ -487,6 +487,21 @@ fn a_new_machine_copies_neither_of_two_chains_that_old_keys_have_parted_unless_i
     }
 }
 
+/// The replaced keys end their era a second time, with a handoff that begins the checkpoint's era too.
+#[test]
+fn a_twin_of_its_checkpoints_handoff_does_not_stop_a_new_machine() {
+    let mut core = new_machine();
+    let handoff = new_keys(&core, 1);
+    let next = handoff.header.next_epoch.clone().map(|next| *next);
+    let twin = chain_of(&core, certify_with(&core, (Round(0), 2), Digest([2; 32]), 2, next));
+    let checkpoint = chain_of(&core, handoff).pinned();
+    assert_eq!(twin.current().era(), checkpoint.current().era());
+    core.on_checkpoint(checkpoint.clone());
+    core.on_proved(checkpoint);
+    core.on_notice(PEERS[2], (twin, None));
+    assert!(core.is_guided_by(PEERS[0]));
+}
+
 #[test]
 fn a_laggard_that_knows_later_keys_believes_no_recovery_by_the_replaced_ones() {
     let mut core = new_machine();

@@ -184,7 +184,7 @@ impl Findings {
 
     /// How many validators have come as far as the `lost` chain, by their files or their checkpoints.
     fn witnesses_of(&self, lost: &EpochChain) -> usize {
-        let witnesses = self.memories.iter().filter(|(_, its)| its.has_era(lost.current().era()));
+        let witnesses = self.memories.iter().filter(|(_, its)| its.has_every_era_of(lost));
         witnesses.map(|(validator, _)| *validator).collect::<ValidatorSet>().len()
     }
 

@@ -183,7 +183,7 @@ impl Findings {
     /// The lost chains that the `newest` has not overtaken, and that the checkpoint or more validators than can lie show.
     pub(super) fn rivals_of<'a>(&'a self, newest: &'a EpochChain) -> impl Iterator<Item = &'a EpochChain> {
         self.lost.iter().filter(move |its| {
-            let is_pinned = self.checkpoint.as_ref().is_some_and(|own| own.has_era(its.current().era()));
+            let is_pinned = self.checkpoint.as_ref().is_some_and(|own| own.has_every_era_of(its));
             !its.is_overtaken_by(newest, None) && (is_pinned || self.witnesses_of(its) > self.liars())
         })
     }
