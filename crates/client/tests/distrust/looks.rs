@@ -117,13 +117,13 @@ fn in_version_5(conducts: &[Conduct]) -> Fakes {
     net
 }
 
-fn change_the_epoch(net: &Fakes, change: fn(&mut EpochConfig)) {
+pub fn change_the_epoch(net: &Fakes, change: fn(&mut EpochConfig)) {
     let handoff = net.chain.lock().handoff(change);
     net.client.epochs().extend(&handoff).unwrap();
     net.chain.lock().recovery = Some(handoff);
 }
 
-fn new_key(next: &mut EpochConfig, member: usize) {
+pub fn new_key(next: &mut EpochConfig, member: usize) {
     next.validators[member] = SecretKey::from_seed(&[9 + member as u8; 32]).public_key();
 }
 

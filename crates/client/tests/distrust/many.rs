@@ -9,6 +9,7 @@ use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
 use crate::fake::{Conduct, Fakes};
 use crate::ledger::{Chain, LIARS_MAX, TEST, VALIDATORS};
+use crate::looks::{change_the_epoch, new_key};
 
 const COUNT: u32 = 300;
 
@@ -129,6 +130,34 @@ async fn a_long_list_that_fails_over_takes_witnesses_in_place_of_proofs_and_no_l
     for _ in 0..5 {
         proofs_for_reads(&[Down, Alters, Alters, Refuses(Cause::Behind)], &all).await;
     }
+}
+
+/// How many balances and statuses the client gives after a `change`, if it can read only from three validators that hide that.
+async fn vouched_for_after(change: fn(&Fakes)) -> [usize; 2] {
+    let (net, queries) = busy_member().await;
+    net.let_be_terse(0..VALIDATORS);
+    (0..VALIDATORS).for_each(|one| net.set(one, Refuses(Cause::Behind)));
+    for one in 1..=LIARS_MAX + 1 {
+        net.set(one, Honest);
+        net.let_hide_the_handoff(one);
+    }
+    change(&net);
+    let ids = Vec::from_iter((0..COUNT).map(|number| AccountId(number * VALIDATORS as u32)));
+    let client = net.client.with_timeout(Duration::from_secs(3));
+    let (balances, statuses) = tokio::join!(
+        client.latest_balances(&ids, Proofs::Skipped),
+        client.payment_statuses(&queries, Proofs::Skipped)
+    );
+    [balances.iter().flatten().count(), statuses.iter().flatten().count()]
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_list_is_vouched_for_by_a_chain_that_was_given_up_or_by_replaced_keys() {
+    tick_while_idle();
+    assert_eq!(vouched_for_after(|_| ()).await, [COUNT as usize; 2]);
+    assert_eq!(vouched_for_after(|net| net.chain.lock().give_up_all()).await, [0; 2]);
+    let replace_keys = |net: &Fakes| change_the_epoch(net, |next| (1..3).for_each(|one| new_key(next, one)));
+    assert_eq!(vouched_for_after(replace_keys).await, [0; 2]);
 }
 
 #[tokio::test(start_paused = true)]
