@@ -10,7 +10,7 @@ mod load;
 pub mod manifests;
 pub mod pool;
 pub mod quarantine;
-mod reports;
+pub mod reports;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -297,6 +297,9 @@ impl Mempool {
             // Otherwise the next one to come would displace it.
             if self.reports.is_available(named, outlook) {
                 self.pool.mark_newest_available(named);
+                // So many hold it that it need not go with its proposal.
+                let large = self.pool.get_mut(named.id).filter(|_| named.id.bytes > SLOW_BODY_BYTES);
+                large.into_iter().for_each(|held| held.dealt_by = Some(named.source));
             }
             self.pool.sort_in(named, number);
         }
@@ -473,8 +476,8 @@ impl Mempool {
     }
 
     /// What a leader should ask of each validator.
-    pub fn asks(&mut self, outlook: &Outlook) -> BTreeMap<ValidatorId, Vec<BatchId>> {
-        self.reports.asks(outlook, |batch, available| {
+    pub fn asks(&mut self, outlook: &Outlook, answer_time: Duration) -> BTreeMap<ValidatorId, Vec<BatchId>> {
+        self.reports.asks((outlook, answer_time), |batch, available| {
             let is_eligible = available || !self.quarantine.applies(batch.source, batch.id, outlook.now);
             is_eligible && self.pool.is_lacking(batch)
         })
@@ -505,7 +508,8 @@ impl Mempool {
                 let (id, is_proposed) = (queued.id, progress.proposed.contains(&queued.id));
                 backlog_bytes += if is_proposed { 0 } else { id.bytes as usize };
                 if self.reports.is_owed(BatchRef { id, source }, outlook) {
-                    pending.push(shown(Work::Owed(id), backlog_bytes, is_proposed));
+                    let owed = shown(Work::Owed(id), backlog_bytes, is_proposed);
+                    pending.push(Pending { trip: owed.trip + reports::asking_time(id, round_trip), ..owed });
                 }
                 if source == self.me && !self.quarantine.applies(source, queued.id, queued.since) {
                     let (work, since, trip) = (Work::Own(id), queued.since, outlook.trip);
