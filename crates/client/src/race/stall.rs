@@ -46,7 +46,7 @@ where
     pub(super) fn begin_round_if_due(&mut self, now: Instant) {
         if self.stall.as_mut().and_then(|stall| stall.round_at.take_if(|due| *due <= now)).is_some() {
             let again = self.due_again();
-            again.iter().for_each(|validator| _ = self.asked.remove(validator));
+            again.iter().for_each(|validator| self.asked.remove(validator));
             // The round is a retry, so very many reads cannot flood the validators.
             self.owed = self.needed.min(again.len()).max(1);
             self.retry(now);
