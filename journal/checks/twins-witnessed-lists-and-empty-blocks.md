@@ -36,4 +36,4 @@ Reading found no way for a joint answer to change a result, whether a liar makes
 
 ## The record
 
-Eight runs of the checker covered all four protocols, a liar, release 0.8.0, pruning, an archive, a standby and changes of keys and members, with many recoveries. No promise broke. Its clients read no lists long enough for witnesses.
+Nine runs of the checker covered all four protocols, a liar, release 0.8.0, pruning, an archive, a standby and changes of keys and members, with many recoveries. No promise broke. Only the last run had these fixes. Its clients read no lists long enough for witnesses.
