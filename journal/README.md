@@ -681,6 +681,7 @@ The decisions that still hold come first in each group.
 - [Checking the promises from outside](checks/checking-the-promises.md)
 - [Random certificates beside OpenSSL](checks/certificates-beside-openssl.md)
 - [Trying the read path](checks/trying-the-read-path.md)
+- [Twins, witnessed lists and empty blocks](checks/twins-witnessed-lists-and-empty-blocks.md)
 
 **Superseded decisions**
 
