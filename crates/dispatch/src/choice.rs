@@ -181,7 +181,7 @@ impl<T, A> Dispatcher<T, A> {
             .filter(move |other| *other != slow && self.is_sound(*other) && is_near(*other))
     }
 
-    fn is_loaded(&self, validator: ValidatorId) -> bool {
+    pub(crate) fn is_loaded(&self, validator: ValidatorId) -> bool {
         self.held_by(validator).nth(LOAD_SUBMISSIONS_MIN - 1).is_some()
     }
 

@@ -6,6 +6,8 @@
 //! 1. If that receipt comes clearly first, and the validator is not just working through submissions of that age, then it is
 //!    passed over, or lies. All its submissions move to the rival.
 //! 2. If its backlog has not got younger for a while, although others commit, it is relieved of what it has yet to be sent.
+//!    Once it has been seen working through a heavy backlog, this rule replaces the first, and the rival gets only what it has
+//!    left out. On full lines large batches commit in lumps, between which a single copy wins at any rival.
 //! 3. A validator that is rid of new submissions must soon clear those that it has. Otherwise they move too.
 //! 4. None of that moves the load of a stand-in within its [term](crate::term). The rival gets only what it has left out.
 //!
@@ -184,7 +186,9 @@ impl<T, A> Dispatcher<T, A> {
         if self.is_in_term(now, late) {
             return self.rescue_overtaken(now, late, rival);
         }
-        if is_first && is_passed {
+        if self.peer(late).inquiry.doubt.is_some() && self.is_loaded(late) {
+            self.rescue_overtaken(now, late, rival);
+        } else if is_first && is_passed {
             return self.abandon(now, late, Some(rival), Cause::PassedOver);
         }
         let Some(age) = self.oldest_at(late).map(|oldest| now.saturating_sub(oldest.since)) else { return };
@@ -207,7 +211,7 @@ impl<T, A> Dispatcher<T, A> {
         }
     }
 
-    /// Rule 4.
+    /// Rules 2 and 4.
     fn rescue_overtaken(&mut self, now: Duration, late: ValidatorId, rival: ValidatorId) {
         let before = self.peer(late).reached.saturating_sub(self.patience.get());
         let overtaken = self.held_by(late).take_while(|(_, slot)| slot.sent_at < before);

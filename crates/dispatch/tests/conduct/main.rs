@@ -98,6 +98,23 @@ fn a_liar_that_answers_just_enough_holds_nothing_for_long() {
     }
 }
 
+/// On full lines, a backlog commits in lumps. A liar can begin in the same way, and never go on.
+#[test]
+fn a_backlog_stays_through_a_gap_in_its_receipts_but_not_for_long() {
+    for (conduct, wait_max) in
+        [(Honest, 2_000), (Narrow(0), 6_000), (PassedOver, 6_000), (Censors(10), 6_000)]
+    {
+        let mut model = calm();
+        for (conduct, millis) in [(Narrow(RATE / 5), 900), (Narrow(0), 1_000), (conduct, 8_000)] {
+            model.conducts[0] = conduct;
+            model.run(millis, LOAD);
+        }
+        model.run(5_000, &[]);
+        assert!(model.longest_wait(0, 0) < wait_max, "{conduct:?}: {}", model.longest_wait(0, 0));
+        assert!(conduct != Honest || users(&model) == 1, "{:?}", model.received);
+    }
+}
+
 /// Each validator takes a single copy at once, and none can carry the whole load.
 #[test]
 fn a_backlog_that_no_validator_can_work_off_does_not_scatter() {
