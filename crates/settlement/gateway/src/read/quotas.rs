@@ -6,14 +6,17 @@
 //! 3. They take turns at the threads in the same way.
 //! 4. A fixed number of a connection's reads of each kind wait out a backlog. Only those beyond it are soon answered `busy`.
 //! 5. A long reply is made only once the connection's earlier ones have nearly left, so none is made in vain for want of room.
+//!    The reads of rule 4 wait for that as long as those replies keep leaving, however slow the machine or the line is.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use switchyard_api::{Cause, READS_IN_FLIGHT_MAX, Refusal};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::turns::Source;
 use crate::context::Context;
@@ -22,6 +25,7 @@ use crate::room::Caller;
 
 /// Rule 4 counts a read of more than about a thousand items as several.
 const TURNS_PER_READ_IN_FLIGHT: usize = 65;
+const TOO_MANY: &str = "too many reads are waiting on this connection";
 
 #[derive(Clone, Copy)]
 pub enum Quota {
@@ -85,6 +89,8 @@ struct Lane {
     in_flight: Semaphore,
     booking: Semaphore,
     long_reply: Semaphore,
+    /// When the last one began to be made.
+    long_reply_at: Mutex<Option<Instant>>,
     /// For a read that keeps the disk busy for long.
     long_work: Semaphore,
     /// By source.
@@ -97,6 +103,7 @@ impl Default for Lane {
             in_flight: Semaphore::new(READS_IN_FLIGHT_MAX),
             booking: Semaphore::new(1),
             long_reply: Semaphore::new(1),
+            long_reply_at: Mutex::default(),
             long_work: Semaphore::new(1),
             jobs: std::array::from_fn(|_| Semaphore::new(CONNECTION_JOBS_MAX)),
         }
@@ -110,7 +117,8 @@ pub struct Turn<'a> {
     lane: &'a Lane,
     /// How long it waits in any one queue.
     patience: Duration,
-    _open: (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>),
+    in_flight: Option<SemaphorePermit<'a>>,
+    _open: SemaphorePermit<'a>,
 }
 
 impl Context {
@@ -127,7 +135,7 @@ impl Context {
         let patience = if in_flight.is_some() { READ_PATIENCE } else { READ_WAIT_MAX };
         let _first = self.queue_for(&lane.booking, patience).await?;
         let open = self.turns.quotas[quota as usize].turn(self, weight, patience).await?;
-        Ok(Turn { context: self, caller, lane, patience, _open: (open, in_flight) })
+        Ok(Turn { context: self, caller, lane, patience, in_flight, _open: open })
     }
 
     pub(super) async fn queue_for<'a>(
@@ -136,7 +144,7 @@ impl Context {
         patience: Duration,
     ) -> Result<SemaphorePermit<'a>, Refusal> {
         let place = timeout(patience, queue.acquire()).await.ok().and_then(Result::ok);
-        place.ok_or_else(|| self.refusal(Cause::Busy, "too many reads are waiting on this connection"))
+        place.ok_or_else(|| self.refusal(Cause::Busy, TOO_MANY))
     }
 }
 
@@ -155,14 +163,28 @@ impl Turn<'_> {
         if bytes <= SHORT_REPLY_BYTES_MAX {
             return Ok(None);
         }
-        let making = self.context.queue_for(&self.lane.long_reply, self.patience).await?;
+        let making = self.queue_for_long_reply().await?;
         let left = async {
             while self.caller.unsent_bytes.load(Relaxed) > UNSENT_REPLIES_BYTES_MAX {
                 sleep(LAG_POLL_INTERVAL).await;
             }
         };
         let busy = |_| self.context.refusal(Cause::Busy, "too many replies are unread on this connection");
-        timeout(self.patience, left).await.map(|()| Some(making)).map_err(busy)
+        timeout(self.patience, left).await.map_err(busy)?;
+        *self.lane.long_reply_at.lock() = Some(Instant::now());
+        Ok(Some(making))
+    }
+
+    async fn queue_for_long_reply(&self) -> Result<SemaphorePermit<'_>, Refusal> {
+        let (mut place, mut since) = (pin!(self.lane.long_reply.acquire()), Instant::now());
+        loop {
+            if let Ok(place) = timeout_at(since + self.patience, &mut place).await {
+                return Ok(place.expect("the queue is never closed"));
+            }
+            let moved_at =
+                self.lane.long_reply_at.lock().filter(|at| *at > since && self.in_flight.is_some());
+            since = moved_at.ok_or_else(|| self.context.refusal(Cause::Busy, TOO_MANY))?;
+        }
     }
 
     /// As [`Context::read`], under rule 3.

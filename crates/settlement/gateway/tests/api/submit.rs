@@ -425,7 +425,10 @@ async fn a_backlog_of_full_batches_keeps_its_order_and_loses_only_its_bad_submis
     let (forged, halves) = ([1_000, 1_900], [2_800, 2_801, 3_700, 3_701]);
     forged.iter().for_each(|place| sent[*place][40] ^= 1);
     halves.iter().step_by(2).for_each(|place| sent[place + 1] = sent[*place].split_off(70));
-    let mut stream = validator.stream().await;
+    // Without credit, a machine that takes over 400 ms to check them would rightly refuse the rest as busy.
+    let mut stream = validator.stream_with_headers(&[CREDIT_HEADER]).await;
+    let credit = stream.replies.message().await.unwrap().unwrap().credit;
+    assert!(credit >= sent.iter().map(|one| one.len() as u64).sum(), "the credit is {credit}");
     sent.chunks(1_500).for_each(|part| stream.send_bytes(part.to_vec()));
     let mut last = None;
     for (place, answer) in validator.run(stream.answers(sent.len())).await.into_iter().enumerate() {
