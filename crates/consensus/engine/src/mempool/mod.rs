@@ -51,6 +51,7 @@ const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
 const HEAD_START_GAIN: usize = 4;
 const HEAD_START_BYTES: usize = 2 << 20;
 /// It is for a few busy members. A rush has begun if more origins each have as much under way as the network commits in this time.
+/// In a small network, it has begun if most of them have.
 const HEAD_STARTS_MAX: usize = 4;
 const HEAVY_TIME: Duration = Duration::from_millis(25);
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
@@ -207,7 +208,8 @@ impl Mempool {
         }
         let bytes = |origin: ValidatorId| self.uncommitted_bytes(origin) + carried[origin.index()];
         let heavy_bytes = OWN_SPARE_BYTES_MIN.max(self.load.peak_bytes(HEAVY_TIME) as usize);
-        self.committee.validators().filter(|&origin| bytes(origin) > heavy_bytes).count() > HEAD_STARTS_MAX
+        let heavy = self.committee.validators().filter(|&origin| bytes(origin) > heavy_bytes);
+        heavy.count() > HEAD_STARTS_MAX.min(self.committee.size().div_ceil(2))
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
