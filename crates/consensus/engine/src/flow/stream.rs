@@ -85,7 +85,12 @@ impl Core {
         let is_doubled = stream.is_doubled(now, is_near);
         let is_off = match was_off {
             false => (is_far || is_doubled) && self.leader != Some(me),
-            true if is_near => stream.rest.holds(now) && now - self.chain.last_commit < STALL,
+            // It votes on what it fetches, so commits may crawl and never stall while the quorum waits for it.
+            true if is_near => {
+                stream.rest.holds(now)
+                    && now - self.chain.last_commit < STALL
+                    && self.peers.have_quorum_on_stream(now)
+            }
             true => stream.rest.holds(now) || now - stream.far < APPROACH_MAX,
         };
         if is_off && !was_off && stream.has_kept_up {

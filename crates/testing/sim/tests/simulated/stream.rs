@@ -20,13 +20,40 @@ fn blocks_behind(cluster: &Cluster, machine: MachineId) -> u64 {
     cluster.newest().height.0 - cluster.height(machine).unwrap().0
 }
 
-#[test]
-fn a_validator_whose_line_cannot_carry_the_stream_keeps_up_by_fetching_until_the_quorum_needs_it() {
-    let Night { mut cluster, victims, homes, .. } = night();
+/// Gives a victim a line that is too narrow for the stream, and returns it with the hardware that it had.
+fn narrow(Night { cluster, victims, .. }: &mut Night) -> (MachineId, Hardware) {
     let victim = *victims.iter().find(|&&victim| cluster.leader() != Some(victim)).unwrap();
     cluster.measure(seconds(1));
     let (roomy, calm_mbit) = (cluster.setup.hardware.unwrap(), cluster.received_bytes[&victim] as f64 * 8e-6);
     cluster.set_hardware(victim, Hardware { downlink_mbit: 0.9 * calm_mbit, ..roomy });
+    (victim, roomy)
+}
+
+#[test]
+fn a_validator_on_a_narrow_line_mostly_stays_near_and_returns_to_the_stream_once_it_can() {
+    let mut night = night();
+    let ((victim, roomy), cluster) = (narrow(&mut night), &mut night.cluster);
+    cluster.run_for(seconds(8));
+    let near = (0..10).filter(|_| {
+        cluster.run_for(seconds(1));
+        println!("it is {} blocks behind", blocks_behind(cluster, victim));
+        blocks_behind(cluster, victim) < 100
+    });
+    let near_seconds = near.count();
+    cluster.set_hardware(victim, roomy);
+    let is_served = (0..20).any(|_| {
+        let before = fetched_bytes(cluster, victim);
+        cluster.run_for(seconds(1));
+        fetched_bytes(cluster, victim) == before && blocks_behind(cluster, victim) < 20
+    });
+    assert!(is_served && !is_off_stream(cluster, victim), "it has not returned");
+    assert!(near_seconds >= 6, "it was near for {near_seconds} seconds of ten");
+}
+
+#[test]
+fn a_validator_whose_line_cannot_carry_the_stream_keeps_up_by_fetching_until_the_quorum_needs_it() {
+    let mut night = night();
+    let ((victim, roomy), Night { mut cluster, homes, .. }) = (narrow(&mut night), night);
     let mut near_seconds = 0;
     let keeps_up = (0..30).any(|_| {
         cluster.run_for(seconds(1));
