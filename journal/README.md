@@ -579,6 +579,7 @@ The decisions that still hold come first in each group.
 **Checks**
 
 - [Six reports on long service](checks/six-reports-on-long-service.md)
+- [What an institution can learn](checks/what-an-institution-can-learn.md)
 
 ## Clients and reads
 
