@@ -682,6 +682,7 @@ The decisions that still hold come first in each group.
 - [Checking the promises from outside](checks/checking-the-promises.md)
 - [Random certificates beside OpenSSL](checks/certificates-beside-openssl.md)
 - [Trying the read path](checks/trying-the-read-path.md)
+- [Twins, witnessed lists and empty blocks](checks/twins-witnessed-lists-and-empty-blocks.md)
 
 **Superseded decisions**
 
@@ -1044,4 +1045,5 @@ The decisions that still hold come first in each group.
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
 - [The manual beside the promises of 0.7.0](checks/the-manual-beside-the-promises-of-0-7.md)
 - [The seventeenth check](checks/the-seventeenth-check.md)
+- [The simulator and the gateway's tests after the last changes for speed](checks/the-simulator-after-the-last-speed-changes.md)
 - [What the large drills found](checks/what-the-large-drills-found.md)
