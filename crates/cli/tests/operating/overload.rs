@@ -1,16 +1,22 @@
 //! A flood at one validator. Two others are paused meanwhile, so it is an overload on a machine of any speed.
 
+use std::time::Duration;
+
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use switchyard_client::{Cause, Client, Confirmation, Error, Network, Options};
 use switchyard_types::*;
 use tokio::runtime::Runtime;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
 
-/// Several times what an idle validator's window holds.
-const FLOOD: usize = 5_000;
+const WAVE: usize = 5_000;
+/// A window's head start is 2 MiB, and as much again may wait at the door on credit. That is under eight waves.
+const TAKEN_MAX: usize = 8 * WAVE;
+/// It outlasts a head start's growth, and an uncredited wait at the door.
+const QUIET: Duration = Duration::from_secs(1);
 
 fn is_busy(answer: &Result<Confirmation, Error>) -> bool {
     matches!(answer, Err(Error::Unknown { last: Some(Cause::Busy), .. }))
@@ -31,24 +37,37 @@ fn a_flood_is_refused_unchecked_and_without_effect_while_a_light_client_passes()
                 Transfer { from: AccountId(0), to: AccountId(to), amount: 1, reference: String::new() };
             flooder.sign(&test.key(TestKey::Account(AccountId(0))), None, Action::Transfers(vec![transfer]))
         };
-        let (flood, lone) = (Vec::from_iter((0..FLOOD).map(|_| pay(1))), pay(2));
-        let forged = vec![Submission { signature: lone.signature, ..pay(1) }; FLOOD];
+        let (flooder, lone) = (&flooder, pay(2));
+        let forged = vec![Submission { signature: lone.signature, ..pay(1) }; WAVE];
 
         paused.into_iter().for_each(|validator| net.processes.pause(validator));
-        let mut open = FuturesUnordered::from_iter(flood.iter().map(|payment| flooder.offer(payment, home)));
-        assert!(is_busy(&open.next().await.unwrap()));
+        // The window is full once it takes nothing of a wave.
+        let (open, mut unanswered) = (FuturesUnordered::new(), 0);
+        loop {
+            let offer = |payment| async move { flooder.offer(&payment, home).await };
+            let mut wave = FuturesUnordered::from_iter((0..WAVE).map(|_| offer(pay(1))));
+            while let Ok(Some(answer)) = timeout(QUIET, wave.next()).await {
+                assert!(is_busy(&answer), "{answer:?}");
+            }
+            if wave.is_empty() {
+                break;
+            }
+            unanswered += wave.len();
+            assert!(unanswered <= TAKEN_MAX, "it has taken {unanswered}");
+            open.push(wave.collect::<Vec<_>>());
+        }
         let probe = async {
             let answers = join_all(forged.iter().map(|payment| flooder.offer(payment, home))).await;
             let checked = Vec::from_iter(answers.iter().filter(|answer| !is_busy(answer)));
             assert!(checked.is_empty(), "{} were checked: {:?}", checked.len(), checked[0]);
             let resume = async {
                 // It outlasts the wait at the door, so a receipt shows that the light client passed the flood.
-                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                sleep(QUIET).await;
                 paused.into_iter().for_each(|validator| net.processes.resume(validator));
             };
             tokio::join!(light.offer(&lone, home), resume).0.unwrap();
         };
-        let (answers, ()): (Vec<_>, _) = tokio::join!(open.collect(), probe);
+        let (answers, ()): (Vec<_>, _) = tokio::join!(open.concat(), probe);
         assert!(answers.iter().all(|answer| answer.is_ok() || is_busy(answer)));
         answers.iter().flatten().count() as u64
     });
