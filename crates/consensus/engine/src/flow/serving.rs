@@ -81,11 +81,13 @@ impl Core {
     }
 
     pub(super) fn on_request(&mut self, from: ValidatorId, request: Request) {
+        self.redeal_wanted_batches(from, &request);
         self.counters.frames_dropped += u64::from(!self.server.enqueue(from, request));
     }
 
     pub(super) fn serve(&mut self) {
-        while let Some((peer, request)) = self.server.start(self.now) {
+        while let Some((peer, mut request)) = self.server.start(self.now) {
+            self.omit_redealt_batches(&mut request);
             match answer_from_memory(&request, &self.chain, &self.mempool) {
                 Some(messages) => self.on_served(peer, messages.iter().map(Message::encode).collect(), 0),
                 None => self.outbox.push(Output::Serve { peer, request }),

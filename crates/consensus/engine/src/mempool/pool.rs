@@ -36,6 +36,9 @@ pub struct Pooled {
     pub dealt_by: Option<ValidatorId>,
     /// The last that a sender gave it, for a leader that fetches it.
     pub number: BatchNumber,
+    /// Those that have asked this validator for it as their leader, and when it dealt the batch for them.
+    pub askers: ValidatorSet,
+    pub redealt: Option<Time>,
     refreshed: Time,
     /// It is worked out only while the clocks differ.
     clock_needs: OnceCell<ClockNeeds>,
@@ -244,6 +247,8 @@ impl Pool {
             origins: ValidatorSet::default(),
             dealt_by: None,
             number: BatchNumber::default(),
+            askers: ValidatorSet::default(),
+            redealt: None,
             refreshed: now,
             clock_needs: OnceCell::new(),
         };
