@@ -15,7 +15,7 @@ pub const CAP_BYTES_DEFAULT: usize = 384 << 20;
 /// The cap unless one is configured. Up to 1 GiB it keeps each peer's share about what it is among 49. Beyond that
 /// it is little more than the least, so that the largest network fits machines of 4 GiB.
 pub fn usual_cap_bytes(committee: Committee) -> usize {
-    peers_cap_bytes(committee) + CLIENT_BYTES_MORE
+    peers_cap_bytes(committee) + PIECES_BYTES_MORE + CLIENT_BYTES_MORE
 }
 
 /// The least cap that gives peers their usual shares. An origin takes its own share for that at its peers, so the usual
@@ -58,10 +58,13 @@ pub const COMMIT_RELEASES_BYTES_MAX: usize =
     SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * Release::BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
-/// One author's newest parcels, whole or half built. The leader is sure of what the recent holds leave of it.
+/// One author's newest parcels, whole or half built, under the least cap. The leader is sure of what the recent holds leave of it.
 pub const PIECES_BYTES_MAX: usize = 12 << 20;
 /// The same for all authors together.
 pub const ALL_PIECES_BYTES_MAX: usize = 16 << 20;
+/// What both grow by, once the peers have their usual shares. A heavy load fills the least room in under half a second, and a
+/// parcel whose last pieces take longer than that would be forgotten before they come.
+const PIECES_BYTES_MORE: usize = 32 << 20;
 /// Of that, the recent holds that parcels may cite, and those of authors that neither lead nor are busy.
 pub const HOLDS_BYTES_MAX: usize = 5 << 20;
 pub const STRAY_HOLDS_BYTES_MAX: usize = 256 << 10;
@@ -75,8 +78,8 @@ pub const PIECES_EARLY_BYTES_MAX: usize = 512 << 10;
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
 /// Clients' submissions, with room for their answers.
 pub const CLIENT_BYTES_MIN: usize = 24 << 20;
-/// What they get beyond that, once the peers have their usual shares. In all, about 180,000 single transfers can then be open.
-const CLIENT_BYTES_MORE: usize = 96 << 20;
+/// What they get beyond that, once the peers have their usual shares. In all, about 130,000 single transfers can then be open.
+const CLIENT_BYTES_MORE: usize = 64 << 20;
 /// Clients' connections have this, and one part in so many of what the cap has beyond the least that will do.
 const CONNECTIONS_BYTES_MIN: usize = 4 << 20;
 const SPARE_PARTS: usize = 6;
@@ -159,6 +162,8 @@ pub struct Budget {
     pub clients_bytes: usize,
     /// All that clients' connections hold: their buffers, their calls, half-sent requests and unread replies.
     pub connections_bytes: usize,
+    /// What parcels may take beyond their least room.
+    pub more_pieces_bytes: usize,
     /// Frames being read, or read and not yet given to the engine, on both lanes.
     pub inbound_bytes_per_peer: usize,
     /// Frames waiting to be sent, on both lanes.
@@ -183,28 +188,32 @@ impl Budget {
         if cap_bytes < needed_bytes {
             return Err(CapTooSmall { cap_bytes, validators, needed_bytes });
         }
-        let more_bytes = cap_bytes.saturating_sub(peers_cap_bytes(committee)).min(CLIENT_BYTES_MORE);
+        let more_bytes = cap_bytes.saturating_sub(peers_cap_bytes(committee));
+        let more_bytes = more_bytes.min(PIECES_BYTES_MORE + CLIENT_BYTES_MORE);
+        let more_pieces_bytes = more_bytes.min(PIECES_BYTES_MORE);
+        let clients_bytes = CLIENT_BYTES_MIN + more_bytes - more_pieces_bytes;
         let connections_bytes = CONNECTIONS_BYTES_MIN + (cap_bytes - needed_bytes - more_bytes) / SPARE_PARTS;
-        Ok(Self::split(cap_bytes, CLIENT_BYTES_MIN + more_bytes, connections_bytes, committee))
+        Ok(Self::split(cap_bytes, [clients_bytes, connections_bytes, more_pieces_bytes], committee))
     }
 
     /// The same cap among other members. A running validator must not stop for a newcomer, so a cap that has become too
     /// small rises to the least that will do.
     #[must_use]
     pub fn among(self, committee: Committee) -> Self {
-        let Self { clients_bytes, connections_bytes, .. } = self;
+        let kept = [self.clients_bytes, self.connections_bytes, self.more_pieces_bytes];
         let least_bytes = needed_bytes(committee) - CLIENT_BYTES_MIN - CONNECTIONS_BYTES_MIN;
-        let cap_bytes = self.cap_bytes.max(least_bytes + clients_bytes + connections_bytes);
-        Self::split(cap_bytes, clients_bytes, connections_bytes, committee)
+        Self::split(self.cap_bytes.max(least_bytes + kept.iter().sum::<usize>()), kept, committee)
     }
 
-    fn split(cap_bytes: usize, clients_bytes: usize, connections_bytes: usize, committee: Committee) -> Self {
-        let taken_bytes = fixed_bytes(committee) - CLIENT_BYTES_MIN + clients_bytes + connections_bytes;
+    fn split(cap_bytes: usize, chosen: [usize; 3], committee: Committee) -> Self {
+        let [clients_bytes, connections_bytes, more_pieces_bytes] = chosen;
+        let taken_bytes = fixed_bytes(committee) - CLIENT_BYTES_MIN + chosen.iter().sum::<usize>();
         let elastic_bytes = ((cap_bytes - taken_bytes) / committee.size()).min(ELASTIC_BYTES_PER_PEER_MAX);
         Self {
             cap_bytes,
             clients_bytes,
             connections_bytes,
+            more_pieces_bytes,
             inbound_bytes_per_peer: inbound_bytes_per_peer(committee),
             outbound_bytes_per_peer: elastic_bytes / 2,
             pool_bytes_per_peer: elastic_bytes / 2,
@@ -253,7 +262,9 @@ mod tests {
             assert!(budget.outbound_bytes_per_peer / 8 * 7 >= Lane::Bulk.frame_bytes_among(committee));
             let peers_bytes = committee.size() * elastic_bytes;
             let clients_bytes = budget.clients_bytes - CLIENT_BYTES_MIN + budget.connections_bytes;
-            assert!(fixed_bytes(committee) + clients_bytes + peers_bytes <= cap_bytes);
+            assert!(
+                fixed_bytes(committee) + budget.more_pieces_bytes + clients_bytes + peers_bytes <= cap_bytes
+            );
             assert_eq!(budget.among(committee), budget);
             assert!(cap_bytes <= 5 << 29, "{committee:?} leaves too little of 4 GiB for the ledger");
         }
@@ -264,7 +275,7 @@ mod tests {
         let given = |budget: Budget, validators: usize| {
             let each =
                 budget.inbound_bytes_per_peer + budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
-            budget.clients_bytes + budget.connections_bytes + validators * each
+            budget.clients_bytes + budget.connections_bytes + budget.more_pieces_bytes + validators * each
         };
         for validators in [1, 4, 49, 199, VALIDATORS_MAX] {
             let committee = Committee::new(validators);

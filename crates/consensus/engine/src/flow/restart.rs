@@ -70,7 +70,8 @@ impl Core {
             stagger: Stagger::new(config.me, committee),
             peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
             heartbeats: Default::default(),
-            router: Router::new(me, committee, config.nonce as u64),
+            router: Router::new(me, committee, config.nonce as u64)
+                .with_room(config.budget.more_pieces_bytes),
             guard: Guard::new(me, config.key.clone(), *epochs.network(), &saved.high_water),
             mark,
             mempool: Mempool::new(me, committee, config.budget.pool_bytes_per_peer, config.verifiers),

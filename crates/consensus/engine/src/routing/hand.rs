@@ -42,6 +42,7 @@ pub struct Hand {
     plans: Plans,
     parcels: BTreeMap<u64, Held>,
     bytes: usize,
+    bytes_max: usize,
     /// Parcels up to this serial are forgotten, or were dealt before this validator listened.
     floor: u64,
     pub wants: Wants,
@@ -94,6 +95,7 @@ impl Hand {
             plans: Plans(VecDeque::new()),
             parcels: BTreeMap::new(),
             bytes: 0,
+            bytes_max: PIECES_BYTES_MAX,
             floor: plan.dealt,
             wants: Wants::after(plan.dealt),
             neighbours: Neighbours::default(),
@@ -109,6 +111,10 @@ impl Hand {
         };
         hand.add_plan(plan);
         hand
+    }
+
+    pub fn with_room(self, more_bytes: usize) -> Self {
+        Self { bytes_max: PIECES_BYTES_MAX + more_bytes, ..self }
     }
 
     /// Whether it is for that process of its author's.
@@ -196,7 +202,7 @@ impl Hand {
     }
 
     fn trim(&mut self) {
-        while self.bytes > PIECES_BYTES_MAX {
+        while self.bytes > self.bytes_max {
             self.forget_oldest();
         }
     }

@@ -102,6 +102,8 @@ pub struct Router {
     pub busy: ValidatorSet,
     /// The plans and pieces of each author, this validator included.
     hands: BTreeMap<ValidatorId, Hand>,
+    /// What the hands may take beyond their least room.
+    more_bytes: usize,
     /// Whose plans route the votes. It stays until a successor has sent a plan.
     leader: Option<ValidatorId>,
     /// Whose plans route the votes on earlier proposals, if it has handed the lead to that one within a round.
@@ -139,6 +141,7 @@ impl Router {
             bench: Bench::new(committee),
             company: Company::default(),
             is_line_narrow: false,
+            more_bytes: 0,
             busy: ValidatorSet::default(),
             hands: BTreeMap::new(),
             leader: None,
@@ -328,7 +331,8 @@ impl Router {
             Some(hand) if hand.is_of(plan.start) => hand.add_plan(plan),
             old => {
                 let ration = old.map(|old| old.ration).unwrap_or_default();
-                self.hands.insert(author, Hand::new(self.me, author, plan, ration));
+                let hand = Hand::new(self.me, author, plan, ration);
+                self.hands.insert(author, hand.with_room(self.more_bytes));
             }
         }
         self.make_room();
@@ -347,10 +351,15 @@ impl Router {
         }
     }
 
+    /// Gives parcels so many bytes beyond their least room.
+    pub fn with_room(self, more_bytes: usize) -> Self {
+        Self { more_bytes, ..self }
+    }
+
     /// Whoever holds the most makes room, but the leader last. The holds take from its part, or they would leave the others none.
     fn make_room(&mut self) {
-        let leaders_bytes = PIECES_BYTES_MAX - self.coding.holds_bytes;
-        let room = ALL_PIECES_BYTES_MAX.saturating_sub(self.coding.all_bytes());
+        let leaders_bytes = PIECES_BYTES_MAX + self.more_bytes / 2 - self.coding.holds_bytes;
+        let room = (ALL_PIECES_BYTES_MAX + self.more_bytes).saturating_sub(self.coding.all_bytes());
         while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > room {
             let rank = |hand: &&mut Hand| {
                 let bytes = hand.sheddable_bytes();
