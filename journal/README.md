@@ -127,6 +127,7 @@ The decisions that still hold come first in each group.
 
 - [A referee of sealed ancestors, and lies against the new rules](checks/a-referee-of-sealed-ancestors.md)
 - [A second reading of the trail, bare claims and the majority's summons](checks/reading-the-majoritys-summons.md)
+- [Lies against covers, bundles and patience](checks/lies-against-covers-bundles-and-patience.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
 - [Replaced fault tests, and a reading of the heirs](checks/replaced-fault-tests.md)
@@ -578,6 +579,7 @@ The decisions that still hold come first in each group.
 **Checks**
 
 - [Six reports on long service](checks/six-reports-on-long-service.md)
+- [What an institution can learn](checks/what-an-institution-can-learn.md)
 
 ## Clients and reads
 
@@ -908,6 +910,7 @@ The decisions that still hold come first in each group.
 
 - [Banks across version 5](checks/banks-across-version-5.md)
 - [Standbys, roles, recalls and institutions](checks/banks-standbys-and-institutions.md)
+- [The adapter's checked files and its mirror](checks/the-adapters-checked-files-and-its-mirror.md)
 - [The adapter's new rules](checks/the-adapter-s-new-rules.md)
 - [Trying to make the adapter pay twice](checks/adapter-trial.md)
 
@@ -1040,4 +1043,5 @@ The decisions that still hold come first in each group.
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
 - [The manual beside the promises of 0.7.0](checks/the-manual-beside-the-promises-of-0-7.md)
 - [The seventeenth check](checks/the-seventeenth-check.md)
+- [The simulator and the gateway's tests after the last changes for speed](checks/the-simulator-after-the-last-speed-changes.md)
 - [What the large drills found](checks/what-the-large-drills-found.md)
