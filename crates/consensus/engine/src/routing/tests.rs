@@ -277,6 +277,29 @@ fn an_origins_lost_pieces_are_mended_but_count_against_relays_only_if_it_is_busy
 }
 
 #[test]
+fn under_the_usual_cap_a_second_of_a_heavy_load_pushes_out_no_unfinished_parcel() {
+    use crate::budget::{Budget, CAP_BYTES_DEFAULT};
+    let is_first_kept = |more_bytes| {
+        let mut network = Network::new();
+        network.routers[0].more_bytes = more_bytes;
+        network.deal(1);
+        network.deal_batch(ORIGIN, 60_000);
+        let plan = Plan::clone(network.routers[ORIGIN.index()].own_plan().unwrap());
+        let origins = [10, 11, 12].map(ValidatorId);
+        origins.iter().for_each(|&origin| network.routers[0].take_plan(origin, plan.clone()));
+        network.routers[0].follow(Some(LEADER), plan.epoch);
+        for (serial, author) in (2..8).flat_map(|serial| origins.map(|author| (serial, author))) {
+            let label = Label { author, start: plan.start, epoch: plan.epoch, plan: plan.number, serial };
+            let pieces = Piece::cut(network.epochs.network(), &key_of(author), label, vec![0; 1 << 20]);
+            assert_eq!(network.offer(&pieces[0]), Ok(None));
+        }
+        origins.iter().all(|origin| network.routers[0].hands[origin].parcel(2).is_some())
+    };
+    let usual = Budget::new(CAP_BYTES_DEFAULT, Committee::new(VALIDATORS)).unwrap();
+    assert_eq!([0, usual.more_pieces_bytes].map(is_first_kept), [false, true]);
+}
+
+#[test]
 fn origins_that_finish_no_parcel_stay_within_the_room_and_push_out_nothing_of_the_leaders_or_a_modest_origins()
  {
     let mut network = Network::new();

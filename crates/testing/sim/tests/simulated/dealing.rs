@@ -93,6 +93,22 @@ fn an_origin_that_deals_to_the_leader_alone_soon_has_its_batches_carried() {
     });
 }
 
+/// Its answers are lost here, as they would be on a line that they had filled.
+#[test]
+fn a_leader_deals_out_a_batch_that_it_alone_has_got() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        let (leader, [origin, _]) = (cluster.leader().unwrap(), far_origins(cluster));
+        if has_steady_leader(cluster) {
+            cluster.conspire(&[origin], &[Kind::WithholdFromFollowers]);
+            let is_answer = |message: &Message| matches!(message, Message::Fetched(..) | Message::Bundle(..));
+            lie_with(cluster, leader, move |_, message| is_answer(&message).then(Vec::new));
+            let payments = offer(cluster, &[origin], 2);
+            settle(cluster, &payments, seconds(1));
+            assert_eq!(cluster.leader(), Some(leader));
+        }
+    });
+}
+
 /// Nobody is named a withholder for a small batch, so the liar could otherwise have every proposal wait for a fetch.
 #[test]
 fn a_small_batch_is_carried_even_if_its_origin_has_dealt_it() {
