@@ -215,6 +215,7 @@ The decisions that still hold come first in each group.
 - [Lanes of datagrams](decisions/lanes-of-datagrams.md)
 - [One thread for the engine and all its links](decisions/one-thread-for-the-links.md)
 - [Paths that drop large packets](decisions/paths-that-drop-large-packets.md)
+- [Room for parcels, and two storms at the leader](decisions/room-for-parcels.md)
 - [The fixed cost, and the consensus thread](decisions/the-fixed-cost.md)
 - [Votes share packets when no quorum waits for them](decisions/sharing-packets.md)
 
