@@ -25,3 +25,8 @@ We did not try other sizes. The other idea was to give no verdict while the stre
 
 A message holds about 30 single payments, and the validator takes its door's lock for each message. Messages that are ready together share their packets. We have not measured the processor time under heavy load.
 The simulator's clients still use messages of 256 KiB.
+
+## What remains
+
+The test then failed once in a whole run of CI, beside the slow simulations, with 1.85 bytes sent for each byte of the submissions. We have not traced that. A pause of the validator or of the test's own proxy may have let a rival answer first.
+So the bug is rarer, and still open. Its test has the same limits, and is an expected failure again, though not a strict one.

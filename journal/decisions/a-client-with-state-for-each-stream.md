@@ -69,5 +69,5 @@ The interpreter's thread is still the limit. With 4,000 or 6,000 in flight, it m
 - In a lasting overload, a route changes its stand-in about every 2 s. It copies nothing by that.
 - Nothing fits the reads to a narrow line any more. A flood can have some megabytes in flight, and payments on that line wait behind them. On lines of 2 Mbit/s their p99 rose from 21 to 963 ms, and the pace had not prevented such a rise either.
 - On a line of 500 kbit/s, 600 payments at once were sent once in one run, and too often in five: 1.7 and 4.1 times in the two that we looked at. A test's short copy probably passes the long message that holds the original.
-  That was so, and [short messages have ended it](../bugs/a-long-message-looked-like-a-slow-validator.md).
+  That was so, and [short messages have made it rare](../bugs/a-long-message-looked-like-a-slow-validator.md).
 - A stand-in must still prove every read, at about ten times the bytes. Cheaper statuses need a joint proof from the validator.
