@@ -28,5 +28,5 @@ The simulator's clients still use messages of 256 KiB.
 
 ## What remains
 
-The test then failed once in a whole run of CI, beside the slow simulations, with 1.85 bytes sent for each byte of the submissions. We have not traced that. A pause of the validator or of the test's own proxy may have let a rival answer first.
+The test then failed once in a whole run of CI, beside the slow simulations, with 1.85 bytes sent for each byte of the submissions. It also failed in five of eleven runs on a quiet machine, with about the same figure. We have not traced that, nor why the 60 rounds above did not show it.
 So the bug is rarer, and still open. Its test has the same limits, and is an expected failure again, though not a strict one.

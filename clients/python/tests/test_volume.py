@@ -115,7 +115,7 @@ async def slow_line(
         yield replace(network, addresses=tuple(addresses)), lambda: carried
 
 
-# The mark is not strict, since the bug shows only on a crowded machine.
+# The mark is not strict, since the bug shows in only about half of the runs.
 @pytest.mark.xfail(
     strict=False, raises=pytest.RaisesExc(AssertionError, match="copies"), reason="known issue"
 )
