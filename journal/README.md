@@ -1033,6 +1033,7 @@ The decisions that still hold come first in each group.
 - [The night with slack](measurements/the-night-with-slack.md)
 - [The night's roofline, and the way towards it](measurements/the-nights-roofline.md)
 - [The small night beside 0.8.0](measurements/the-small-night-beside-0-8.md)
+- [The small night with slack, beside 0.8.0](measurements/the-small-night-with-slack.md)
 - [Timing version 0.4 on one machine](measurements/timing-on-one-machine.md)
 - [Where the night's time goes](measurements/where-the-nights-time-goes.md)
 - [Why four large drills are late](measurements/why-four-large-drills-are-late.md)
