@@ -50,6 +50,7 @@ The decisions that still hold come first in each group.
 - [Keeping block time from running ahead](decisions/block-time.md)
 - [Leaders that look healthy until their turn](decisions/leaders-that-turn.md)
 - [Liars that cost one timeout each](decisions/doubting-leaders.md)
+- [Libraries for the command's work, one set of limits, and a narrower host](decisions/libraries-limits-and-a-narrower-host.md)
 - [Limits of epochs that stay](decisions/limits-of-epochs.md)
 - [Making random runs find rare forks](decisions/finding-rare-forks.md)
 - [Neighbours share a collector of votes](decisions/collecting-votes.md)
@@ -89,6 +90,7 @@ The decisions that still hold come first in each group.
 - [A recovery across a switch to `raft`](bugs/a-recovery-across-a-switch-to-raft.md)
 - [A stream overtaken behind a slow holder](bugs/a-stream-overtaken-behind-a-slow-holder.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
 - [A stream overtaken on a narrow line](bugs/a-stream-overtaken-on-a-narrow-line.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
+- [A verdict that no survey could revise](bugs/a-verdict-that-no-survey-could-revise.md)
 - [A withdrawal reordered a stream](bugs/a-withdrawal-reordered-a-stream.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [An heir that was deposed before it could make way](bugs/an-heir-deposed-before-it-could-make-way.md)
 - [An outage lengthened the locked chain](bugs/an-outage-lengthened-the-locked-chain.md)
@@ -126,6 +128,7 @@ The decisions that still hold come first in each group.
 **Checks**
 
 - [A referee of sealed ancestors, and lies against the new rules](checks/a-referee-of-sealed-ancestors.md)
+- [A second reading before 0.9.0](checks/a-second-reading-before-0-9.md)
 - [A second reading of the trail, bare claims and the majority's summons](checks/reading-the-majoritys-summons.md)
 - [Lies against covers, bundles and patience](checks/lies-against-covers-bundles-and-patience.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
@@ -143,6 +146,8 @@ The decisions that still hold come first in each group.
 - [The closing check of 0.8.0](checks/the-closing-check-of-0-8.md)
 - [The eleventh check](checks/the-eleventh-check.md)
 - [The fifteenth check](checks/the-fifteenth-check.md)
+- [The promises after the last fix of 0.9.0](checks/the-promises-after-the-last-fix-of-0-9.md)
+- [The promises of 0.9.0](checks/the-promises-of-0-9.md)
 - [The review of the whole](checks/design-review.md)
 - [The sixteenth check](checks/the-sixteenth-check.md)
 - [The tenth check](checks/the-tenth-check.md)
@@ -170,6 +175,7 @@ The decisions that still hold come first in each group.
 - [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md)
 - [Order as a signed dependency](decisions/order-as-a-signed-dependency.md)
 - [Overload fed itself](decisions/overload-fed-itself.md)
+- [Pacing a backlog](decisions/pacing-a-backlog.md)
 - [Room for a backlog](decisions/room-for-a-backlog.md)
 - [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)
 - [The pace follows queueing](decisions/pacing.md)
@@ -183,6 +189,7 @@ The decisions that still hold come first in each group.
 - [A right key was called `unauthorised`](bugs/refused-by-a-proposed-key.md)
 - [A router's queue hid the backlog](bugs/a-queue-in-the-router.md)
 - [A stall used up an honest validator's ration of junk](bugs/a-stall-used-up-the-ration.md)
+- [A wide line was treated as narrow for seconds](bugs/a-wide-line-that-stayed-narrow.md)
 - [An overload left submissions unanswered](bugs/an-overload-left-offers-unanswered.md)
 - [An overload sent submissions too late for an answer](bugs/submissions-sent-too-late-for-an-answer.md)
 - [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md)
@@ -216,15 +223,19 @@ The decisions that still hold come first in each group.
 - [One thread for the engine and all its links](decisions/one-thread-for-the-links.md)
 - [Paths that drop large packets](decisions/paths-that-drop-large-packets.md)
 - [Room for parcels, and two storms at the leader](decisions/room-for-parcels.md)
+- [The field's words in place of our own](decisions/the-fields-words.md)
 - [The fixed cost, and the consensus thread](decisions/the-fixed-cost.md)
 - [Votes share packets when no quorum waits for them](decisions/sharing-packets.md)
 
 **Bugs**
 
+- [A change of members broke up the sites](bugs/a-change-of-members-broke-up-the-sites.md)
+- [A freeze taken for silence](bugs/a-freeze-taken-for-silence.md)
 - [A parcel of crumbs](bugs/a-parcel-of-crumbs.md)
 - [A resend between busy processors](bugs/a-resend-between-busy-processors.md)
 - [A validator that moved to another port stayed without UDP](bugs/a-new-port-kept-udp-off.md)
 - [Commits were too large to serve](bugs/commits-too-large-to-serve.md)
+- [Four weaknesses that had no test](bugs/four-untested-weaknesses.md)
 - [Junk parity](bugs/junk-parity.md)
 - [Losing a quarter of the datagrams stopped the chain](bugs/a-quarter-of-datagrams-lost.md)
 - [Without UDP, 1% loss let a quarter of the load through](bugs/tcp-on-a-lossy-line.md)
@@ -280,6 +291,7 @@ The decisions that still hold come first in each group.
 
 **Measurements**
 
+- [The ledger alone](measurements/the-ledger-alone.md)
 - [What an accept costs](measurements/what-an-accept-costs.md)
 - [What ledger version 4 and the other fixes cost a transfer](measurements/the-cost-of-version-4.md)
 - [What ledger version 5 and the other fixes cost](measurements/the-cost-of-version-5.md)
@@ -312,6 +324,7 @@ The decisions that still hold come first in each group.
 - [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
 - [Snapshots and restarts with 300 million accounts](decisions/snapshots-of-300-million-accounts.md)
 - [Telling damage from a torn end](decisions/telling-damage-from-a-tear.md)
+- [What bounds a laggard](decisions/what-bounds-a-laggard.md)
 - [When to take snapshots, and how to fetch one](decisions/snapshots.md)
 
 **Bugs**
@@ -387,6 +400,7 @@ The decisions that still hold come first in each group.
 - [A check of the clocks' rules and of catching up](checks/clocks-and-catching-up.md)
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Deltas, the dispatcher and rival chains](checks/deltas-the-dispatcher-and-rival-chains.md)
+- [Freezing version 5 and wire version 9](checks/freezing-version-5.md)
 - [The fourteenth check](checks/the-fourteenth-check.md)
 - [Trying the new snapshots, downloads and log](checks/trying-snapshots-and-downloads.md)
 - [Trying version 4 and the fixes beside it](checks/trying-version-4.md)
@@ -411,6 +425,7 @@ The decisions that still hold come first in each group.
 - [Recoveries without dates](decisions/recoveries-without-dates.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
 - [What a quorum of old keys can do](decisions/what-a-quorum-of-old-keys-can-do.md)
+- [Why changes and recoveries are safe together](decisions/why-changes-and-recoveries-are-safe-together.md)
 
 **Bugs**
 
@@ -532,6 +547,10 @@ The decisions that still hold come first in each group.
 - [Validators refused every decision after two interrupted losses](bugs/no-decision-after-two-interrupted-losses.md)
 - [What is left of recoveries](bugs/what-is-left-of-recoveries.md)
 
+**Measurements**
+
+- [A letter waited for two proofs](measurements/a-letter-waited-for-two-proofs.md)
+
 **Checks**
 
 - [A reader of three fixes](checks/a-reader-of-three-fixes.md)
@@ -541,6 +560,7 @@ The decisions that still hold come first in each group.
 - [Checking the first fixes after 0.7.0](checks/the-first-fixes-after-0-7.md)
 - [Losses in version 5](checks/losses-in-version-5.md)
 - [The last trials of 0.8.0](checks/the-last-trials-of-0-8.md)
+- [Three tests that had got looser](checks/three-tests-that-had-got-looser.md)
 - [Trying the fixes of 0.8.0](checks/trying-0-8.md)
 - [Trying the rules of authority](checks/trying-the-rules-of-authority.md)
 - [Trying to pay twice](checks/trying-to-pay-twice.md)
@@ -759,6 +779,7 @@ The decisions that still hold come first in each group.
 - [An earlier try of a join took effect after a refusal](bugs/an-earlier-try-outlived-a-refusal.md)
 - [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)
 - [An invoice that a retry had paid was reported as unpaid](bugs/answers-that-left-out-a-retry.md)
+- [CI ran the demo at the lowest priority, beside its tests](bugs/the-demo-at-the-lowest-priority.md)
 - [Claims wasted names, and a pause stopped them](bugs/claims-were-treated-as-payments.md)
 - [Further payers of earlier releases](bugs/further-payers-of-earlier-releases.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Holes that peers can fill only in part](bugs/holes-that-peers-fill-in-part.md)
@@ -864,6 +885,7 @@ The decisions that still hold come first in each group.
 - [An adapter paid after it had answered 404](bugs/an-adapter-paid-after-its-404.md)
 - [An adapter refused a due return after pruning](bugs/a-due-return-was-refused-after-pruning.md)
 - [An adapter refused a repeat once the money had a name](bugs/a-repeat-was-refused-once-money-had-a-name.md)
+- [An adapter stopped under `nohup`](bugs/an-adapter-stopped-under-nohup.md)
 - [An adapter that could not pay said that it was ready](bugs/a-cut-off-adapter-said-that-it-was-ready.md)
 - [An adapter took the keys back from its standby](bugs/an-adapter-took-the-keys-back-from-its-standby.md)
 - [An adapter's key could hang for good](bugs/an-adapter-s-key-hung-for-good.md)
@@ -973,6 +995,7 @@ The decisions that still hold come first in each group.
 
 **Decisions**
 
+- [A salt for each release](decisions/a-salt-for-each-release.md)
 - [Members take turns to stop by the common clock](decisions/turns-to-stop.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Running beside one release](decisions/running-beside-one-release.md)
@@ -993,13 +1016,17 @@ The decisions that still hold come first in each group.
 **Measurements**
 
 - [Did the last changes of 0.7.0 harm starved machines?](measurements/the-last-changes-of-0-7-on-starved-machines.md)
+- [Release 0.9.0 on one machine](measurements/one-machine-under-0-9.md)
+- [The figures of releases 0.5.0 to 0.8.0](measurements/figures-of-0-5-to-0-8.md)
 - [The runs of release 0.7.0](measurements/runs-of-0-7.md)
 
 **Checks**
 
+- [Promise S11 beside release 0.8.0](checks/promise-s11-beside-0-8.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
 - [The twelfth check](checks/the-twelfth-check.md)
 - [The upgrade to 0.8.0](checks/the-upgrade-to-0-8.md)
+- [Upgrading a founded network of 0.8.0 by the manual](checks/upgrading-from-0-8-by-the-manual.md)
 - [Upgrading a network of 0.6.0](checks/upgrading-a-network-of-0.6.0.md)
 - [Upgrading a network of 0.8.0](checks/upgrading-a-network-of-0.8.0.md)
 
@@ -1013,6 +1040,7 @@ The decisions that still hold come first in each group.
 - [Lines and processors for the simulator](decisions/simulated-hardware.md)
 - [Rewriting the manual](decisions/rewriting-the-manual.md)
 - [Shortening the manual](decisions/shortening-the-manual.md)
+- [Shortening the READMEs](decisions/shortening-the-readmes.md)
 
 **Bugs**
 
@@ -1027,6 +1055,7 @@ The decisions that still hold come first in each group.
 
 - [Failures at the night's load](measurements/failures-at-the-nights-load.md)
 - [The large drills beside 0.7.0](measurements/the-large-drills-beside-0-7.md)
+- [The night of release 0.9.0](measurements/the-night-of-0-9.md)
 - [The night on separate machines](measurements/the-night-on-separate-machines.md)
 - [The night under failures, and with large packets](measurements/the-night-under-failures.md)
 - [The night with credit and stages](measurements/the-night-with-credit-and-stages.md)

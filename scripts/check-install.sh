@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Checks that the release archive, and `cargo install` from this repository's last commit, each run `demo`
-# outside the checkout and leave nothing behind. Then checks that the Python client pays once it is installed from
-# the archive's wheel, from its source distribution, from a path and from a git URL.
+# Installs the command from the release archive, and by `cargo install` from this repository's last commit, and
+# leaves both in target/installed for scripts/check-demo.sh. Then checks that the Python client pays once it is
+# installed from the archive's wheel, from its source distribution, from a path and from a git URL.
+# The builds run at the lowest priority, so that tests can run beside them.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -9,18 +10,16 @@ checkout=$PWD elsewhere=$(mktemp -d)
 CARGO_TARGET_DIR=$(realpath "${CARGO_TARGET_DIR:-target}")
 export CARGO_TARGET_DIR
 trap 'jobs -pr | xargs -r kill; wait; rm -rf "$elsewhere"' EXIT
-mkdir "$elsewhere"/{archive,tmp}
+rm -rf "$CARGO_TARGET_DIR/installed"
+mkdir -p "$elsewhere/archive" "$CARGO_TARGET_DIR/installed"
 # Sharing the build folder saves compiling the dependencies again. The install takes the binary out of it,
 # so the release comes second and puts one back.
-cargo install --locked --git "file://$PWD" --rev "$(git rev-parse HEAD)" --root "$elsewhere/installed" switchyard
-tar -xzf "$(scripts/release.sh)" -C "$elsewhere/archive" --strip-components 1
+nice -n 19 cargo install --locked --git "file://$PWD" --rev "$(git rev-parse HEAD)" --root "$elsewhere/installed" switchyard
+tar -xzf "$(nice -n 19 scripts/release.sh)" -C "$elsewhere/archive" --strip-components 1
 
 cd "$elsewhere"
-for binary in archive/switchyard installed/bin/switchyard; do
-  TMPDIR=$elsewhere/tmp "$binary" demo
-  [[ -z $(ls -A tmp) ]] || { echo "$binary left files behind" >&2 && exit 1; }
-  if grep -q SWITCHYARD_TRIAL_RELEASE "$binary"; then echo "$binary can act as the trial release" >&2 && exit 1; fi
-done
+cp archive/switchyard "$CARGO_TARGET_DIR/installed/from-archive"
+mv installed/bin/switchyard "$CARGO_TARGET_DIR/installed/from-git"
 
 program='
 import importlib.resources, json, pathlib, sys, switchyard
@@ -44,7 +43,7 @@ payments=0
 python3 -m venv python
 for source in archive/clients/python/*.{whl,tar.gz} "$checkout/clients/python" \
   "git+file://$checkout@$(git -C "$checkout" rev-parse HEAD)#subdirectory=clients/python"; do
-  python/bin/pip install --quiet --disable-pip-version-check --no-cache-dir "$source"
+  nice -n 19 python/bin/pip install --quiet --disable-pip-version-check --no-cache-dir "$source"
   python/bin/python -c "$program" "invoice-$((++payments))"
   python/bin/pip uninstall --quiet --yes switchyard-client
   echo "the Python client installs from $source (at $SECONDS s)"

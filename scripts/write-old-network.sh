@@ -9,13 +9,16 @@
 # With PROGRAM=1 a program begins two lists with several payers. That needs a PYTHON that has the client of release 0.6.0.
 # With PROGRAM=further, for release 0.4.0, it instead pays a refused name in a later line of another payer's list.
 # With JOBS=1, for release 0.4.0 or later, that program runs, a file is paid and another is cut short. RECOVER=1 then adds a
-# recovery that accepts a loss. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
+# recovery that accepts a rollback. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
 # With SETTLING=1, for release 0.7.0 or later, it uses every kind of operation, and a member joins and leaves.
-# With HISTORY=BINARY it pays a file, and upgrades to that release of version 3. Members and keys then change, and a loss undoes a payment.
-# With KEEP=1, for release 0.8.0 or later, a loss undoes a payment, and keeps a freeze and an account's new key.
-# PORT is the first of the 12 ports to use.
+# With HISTORY=BINARY it pays a file, and upgrades to that release of version 3. Members and keys then change, and a rollback undoes a payment.
+# With KEEP=1, for release 0.8.0 or later, a rollback undoes a payment, and keeps a freeze and an account's new key.
+# With BANKS=1, for release 0.9.0 or later, two institutions pay through their adapters across a rollback. It packs those adapters and
+# an archive too, and stops the validators as planned, so that they save deltas. That also needs curl.
+# PORT is the first of the 16 ports to use.
 set -euo pipefail
 old=$(realpath "$1") last=$2 archive=$(realpath "$3") rate=${4:-300}
+samples=$(realpath "$(dirname "$0")/../crates/adapter/samples")
 folder=$(mktemp -d)
 cd "$folder"
 trap 'kill -9 $(jobs -pr) 2>/dev/null || true; rm -rf "$folder"' EXIT
@@ -26,7 +29,7 @@ export LD_PRELOAD FAKETIME=${AGE:--800d} FAKETIME_DONT_FAKE_MONOTONIC=1
 export SWITCHYARD_NET=.
 
 start() { "$old" node --config validator-"$1"/*.toml 2>>log & validators[$1]=$!; }
-await_voters() { until "$old" status --json | jq -e '[.validators[].state] == ["voting","voting","voting","voting"]' >/dev/null; do sleep 0.2; done; }
+await_voters() { until { "$old" status --json || true; } | jq -e '[.validators[].state] == ["voting","voting","voting","voting"]' >/dev/null; do sleep 0.2; done; }
 start_all() { for validator in 0 1 2 3; do start $validator; done; await_voters; }
 kill_all() { kill -9 $(jobs -pr) 2>/dev/null || true; wait 2>/dev/null; }
 repeat_line() { awk -v count="$1" -v text="$2" 'BEGIN { print "from,to,amount,reference"; for (line = 0; line < count; line++) print text }'; }
@@ -35,7 +38,7 @@ pack() {
   kill_all
   sleep 0.5
   rm -f validator-*/data/spare
-  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} $(find * -name epochs -o -name 'deal-*.json' -o -name old-checkpoint.json) | xz -9 >"$archive"
+  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} $(find * -name epochs -o -name 'deal-*.json' -o -name old-checkpoint.json) "$@" | xz -9 >"$archive"
 }
 pack_under_load() {
   "$old" bench --rate "$rate" --seconds 10 --warm-up 0 >/dev/null 2>&1 &
@@ -44,10 +47,10 @@ pack_under_load() {
   pack
 }
 
-port=${PORT:-$((20000 + RANDOM % 800 * 12))}
+port=${PORT:-$((20000 + RANDOM % 600 * 16))}
 for validator in 0 1 2 3; do echo "127.0.0.1:$((port + 3 * validator))"; done >hosts
 others=$(printf '%s\n' raft hotstuff pbft | grep -vx "$last")
-"$old" testnet --dir . --hosts hosts --accounts 100 --protocol "${others%%$'\n'*}" >/dev/null
+"$old" testnet --dir . --hosts hosts --accounts 100 ${BANKS:+--currencies EUR} --protocol "${others%%$'\n'*}" >/dev/null
 mkdir receipts
 start_all
 pay first
@@ -125,8 +128,80 @@ lose_a_payment() {
   "$old" recover submit decision.json >/dev/null
   await_voters
   # Only releases from 0.9.0 on suspend the members.
-  for member in $("$old" status --json | jq '.suspended[]?'); do "$old" member resume --member "$member" >/dev/null; done
+  for member in $({ "$old" status --json || true; } | jq '.suspended[]?'); do "$old" member resume --member "$member" >/dev/null; done
 }
+
+bics=(AAAADEFF BBBBFRPP)
+call() { curl -sS "127.0.0.1:$((port + 12 + $1))/v1/$2" "${@:3}"; }
+send() { sed "s/-000000000000/-00000000000$3/" "$samples/pacs.$2.xml" | call "$1" iso20022/messages -H 'content-type: application/xml' --data-binary @-; }
+
+start_adapters() {
+  for bank in 0 1; do
+    "$old" adapter --as-institution "${bics[bank]}" --member $bank --dir bank-$bank --listen "127.0.0.1:$((port + 12 + bank))" 2>>log &
+    until status=$(call $bank status 2>/dev/null) && jq -e '.error == null' <<<"$status"; do
+      gap=$(grep -Po 'accept-gap \K\S+' <<<"$status") && "$old" adapter accept-gap "$gap" --dir bank-$bank
+      sleep 0.3
+    done
+  done
+}
+
+pay_through_adapters() {
+  call 0 "payments/key-$1" -X PUT -H 'content-type: application/json' -d '{"from": 4, "to": 5, "amount": "1.00", "currency": "EUR"}' | grep settled
+  send 0 009 "$1" | grep ACSC
+  send 0 008 "$1" &
+  until send 1 002 "$1" | grep ACSC; do sleep 0.2; done
+}
+
+# The first round ends up in the snapshots, and the second in the deltas.
+hold_and_restrict() {
+  for hold in brief:2 open:86400; do
+    "$old" hold place --from 10 --to 11 --amount 100 --reference "order $1" --expires-in "${hold#*:}" --name "${hold%:*}-$1"
+  done
+  "$old" overseer restrict --account $((30 + $1))
+  sleep 3
+}
+
+if [ -n "${BANKS:-}" ]; then
+  "$old" overseer now --overseer 3
+  for bank in 0 1; do
+    "$old" institution enrol --bics "${bics[bank]}" --sponsor $bank
+    "$old" institution post "${bics[bank]}" --accounts $((4 + bank)) --adapter "http://127.0.0.1:$((port + 12 + bank))"
+  done
+  start_adapters
+  pay_through_adapters 1
+  kill_all
+  export SWITCHYARD_MINIATURE_HISTORY=1
+  key=$("$old" keygen --out new.key --json | jq -r .public_key)
+  KEEP=1 lose_a_payment --accept-risk
+  "$old" currency resume EUR
+  archive_options=(--dir archiver --archive vault --listen-api "127.0.0.1:$((port + 14))" --listen-http "127.0.0.1:$((port + 15))")
+  "$old" observer "${archive_options[@]}" 2>>log &
+  hold_and_restrict 1
+  for round in 1 2 3; do pay "round-$round" && sleep 1; done
+  until "$old" receipt --archive vault --from 2 --name round-3 2>/dev/null; do sleep 1; done
+  kill_all
+
+  unset SWITCHYARD_MINIATURE_HISTORY
+  start_all
+  "$old" observer "${archive_options[@]}" 2>>log &
+  start_adapters
+  pay_through_adapters 2
+  hold_and_restrict 2
+  # Whoever opens the sample must not call these ports.
+  for bic in "${bics[@]}"; do "$old" institution post "$bic" --adapter http://127.0.0.1:1; done
+  repeat_line 20000 0,1,1, >filler.csv
+  "$old" submit filler.csv --name filler
+  pay last
+  until "$old" receipt --archive vault --from 2 --name last 2>/dev/null; do sleep 1; done
+  for bank in 0 1; do
+    call $bank 'feed?after=0' >bank-$bank/feed.json
+    call $bank iso20022/inbox >bank-$bank/inbox.json
+  done
+  kill "${validators[@]}"
+  wait "${validators[@]}"
+  pack vault bank-?
+  exit
+fi >/dev/null
 
 if [ -n "${HISTORY:-}" ]; then
   pay_file_and_cut_another

@@ -7,4 +7,4 @@ Pausing validator 0 for three seconds ended the stall on real processes, and a p
 
 The test now starts only the first three. They are a quorum only together, so their median cannot move, and the same pauses left them stalled. Its assertions are unchanged.
 
-An adapter in another test once vanished while it was paused, and we have not found out why. The tests now print every adapter's warnings and panics, and the exit status of one that has ended by itself.
+An adapter in another test once vanished while it was paused, and we had not found out why. [A hangup can do that](an-adapter-stopped-under-nohup.md). The tests now print every adapter's warnings and panics, and the exit status of one that has ended by itself.

@@ -8,3 +8,5 @@ Such a feed has never read the undone block, so it rightly goes on along the cha
 
 **Change.** The account's feed is tested as before. The test opens 24 feeds of the member. Each must give the kept payments and never the undone one, and at least one must be told to go back.
 A model that did not write the change agreed that the test was wrong, but found this looser, since it cannot see how far each feed has read. So one more feed of the member takes all four payments, and must be told to go back.
+
+**A later try at the old form.** We paused two validators during each feed's first read, so that its proof would wait while all four blocks arrived. That failed 1 of 22 runs, probably since the feed draws its source by chance, and may draw a paused one. The form above stays.

@@ -29,7 +29,7 @@ The layout of covers and citations was pinned nowhere, and bare pieces were not 
 
 ## Left as it is
 
-These follow from reading, were not tried, and cost only time.
+These followed from reading, and cost only time. [They were tried later.](../bugs/four-untested-weaknesses.md)
 
 - A busy liar can make two batches whose digests share their first six bytes, or deal many holds to a few validators. Those then fetch the batches of honest parcels that cite holds.
 - Five liars that each keep a large batch waiting look like a rush, and so deny every origin its head start.

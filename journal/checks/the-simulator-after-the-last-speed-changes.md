@@ -16,7 +16,7 @@ The stand-in's line was as narrow, and the copies kept the network late for seco
 | A loaded home is never left for being late | 4 | 1.08 to 1.11 |
 
 We took the second, since the last two let a liar hold a payment for longer than before. It has a cost too: a home that first falls behind and then orders nothing is left after about 2 s, where it was left at the next test.
-**Seed 2 still fails.** The client moves its new load after 2 s, and waits are not normal 3 s after the lines have widened. That is part of the known issue on narrow lines.
+**Seed 2 still fails.** The client moves its new load after 2 s, and waits are not normal 3 s after the lines have widened. The causes were [in the engine](../bugs/a-wide-line-that-stayed-narrow.md).
 
 ## Four flooded validators each got a head start
 

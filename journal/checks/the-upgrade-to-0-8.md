@@ -1,6 +1,6 @@
 # The upgrade to 0.8.0
 
-I am a model, and wrote none of the code. I followed [the manual's steps](../../docs/operations/upgrading.md), [the adapter's upgrade](../../docs/guides/adapter.md#upgrading) and the changelog with the real programs, as processes on one crowded machine of 32 cores.
+I am a model, and wrote none of the code. I followed [the manual's steps](../../docs/operations/upgrading.md), [the adapter's upgrade](../../docs/operations/upgrading.md#adapters) and the changelog with the real programs, as processes on one crowded machine of 32 cores.
 No payment failed, was lost without an accepted loss, or was made twice. The scripts are not in the repository.
 
 ## From 0.7.0

@@ -17,7 +17,7 @@ The first three were seen to fail in a test before their fixes, and the other tw
 ## Found and left
 
 - **An expired hold can be guessed** by a payee of another line of its submission. The hold's id follows from the submission's, and a release has no signature to salt its leaf. The test finds payee and amount among 10,000 guesses.
-  A cure needs a secret in each hold's record. It is a known issue.
+  It was a known issue until [releases got a salt](../decisions/a-salt-for-each-release.md).
 - The HTTP port counts refused lines by cause, and needs no certificate. The manual now says to keep it from institutions.
 - By reading: a bank that knows every entry of a block knows the salts of its rows, and so can tell which institution holds the other account. A list that pays from a bank's account shows that bank the list's hash. The manual says both.
 

@@ -13,7 +13,7 @@ and a certificate. We counted the frames of one simulated second at 49 validator
 A signed transfer takes 144 bytes with its fate, outcome and fingerprint, so 20,000 a second are 2.88 MB/s before any of this, and
 naming their batches adds about 0.25. By that arithmetic release 0.3.0 wrote about 3.7 MB/s under `pbft`, and this one writes about
 4.15 under `pbft` and 4.0 under `panel`. These totals are estimates. The pace later
-settled at 100 proposals a second, and [the measured log](../../docs/reference/performance.md#the-main-job) is smaller.
+settled at 100 proposals a second, and [the measured log](../measurements/figures-of-0-5-to-0-8.md#the-main-job) is smaller.
 
 **Options.**
 

@@ -35,4 +35,4 @@ An outside query holds commits up while it reads the log, and a long one may see
 Comparing it with release 0.8.0 showed a real loss. That release paid nothing while it lacked blocks of the last five days. [Accepting a gap](an-adapter-fails-closed.md) had come to lift that too, so one command could make a repeat of today pay twice.
 An accepted gap now counts only once it is five days old. The price is the one that 0.8.0 paid: on a network that keeps less, a new index needs an archive, an observer or a backup, or it waits.
 
-One assumption is still new. An adapter with an empty folder [believes a directory](the-directory-states-each-banks-history.md#what-it-costs) that claims a full history. An enrolled bank does not need it.
+[A later comparison](../checks/promise-s11-beside-0-8.md) found one more such loss. One assumption is still new. An adapter with an empty folder [believes a directory](the-directory-states-each-banks-history.md#what-it-costs) that claims a full history. An enrolled bank does not need it.

@@ -54,7 +54,7 @@ They were taken before relapses were judged sooner, and before pieces lost their
 | Three lines carry 0.9 of the stream: blocks behind after 12 s | 610, and rising | 244, between 80 and 360 |
 | Six are down (1.6, with uplinks fitted to each one's calm role): the p99 after 10 s | 596 | **5,332** |
 
-The last row is a loss. That network was already failing while the six were down, with a p99 of 883 ms, and it collapsed on their return with and without the change. Without it, it recovered within the run. We did not trace that.
+The last row is a loss. That network was already failing while the six were down, with a p99 of 883 ms, and it collapsed on their return with and without the change. Without it, it recovered within the run. We did not trace that, and it [did not come back](what-bounds-a-laggard.md#still-open).
 With six down, the p99 is 650 ms even before anybody catches up. So the outage itself costs more than the return.
 
 ## What it costs

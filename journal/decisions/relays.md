@@ -78,4 +78,4 @@ are three to four times the median's, against 2.3 in release 0.3.0.
 
 The panel needs 19 of the 20 validators in New York and Chicago, so the second slowest of those machines sets everyone's wait. When
 their hosts took half a core or more from three or four of them, a minute's p99 was 204 to 365 ms. A panel cannot have more near spares on
-this map. [performance.md](../../docs/reference/performance.md#where-the-time-goes) accounts for the rest.
+this map. [performance.md](../measurements/figures-of-0-5-to-0-8.md#where-the-time-goes) accounts for the rest.

@@ -107,7 +107,7 @@ bucket, so it is up to a fifth too high.
 The consensus thread takes 0.32 of a core, signature checks 0.19, execution 0.07 and the log 0.05.
 
 The furthest clients set the p99. What they wait beyond the network's floor goes on waits for a batch and a proposal, two
-syncs, signature checks and the tunnels. Members near the leader [wait longer than they must](../../crates/consensus/engine/README.md#pace), for the
+syncs, signature checks and the tunnels. Members near the leader [wait longer than they must](../../crates/consensus/engine/README.md#the-proposal-interval), for the
 far ones' sake.
 
 ## On one machine

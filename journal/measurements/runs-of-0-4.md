@@ -1,6 +1,6 @@
 # The runs on separate machines for version 0.4
 
-Each table is in the order of running, by [the manual's method](../../docs/reference/performance.md#method). Waits are in ms, and segments are
+Each table is in the order of running, by [the manual's method](../measurements/figures-of-0-5-to-0-8.md#method). Waits are in ms, and segments are
 thousands a second sent by the median and the busiest machine. No check found a wrong answer. † marks a run that was stopped before every
 client had finished its check. Mysticeti's figures are the upper edges of its histogram's buckets, which were 50 to 250 ms wide.
 

@@ -1,6 +1,6 @@
 # The runs of 0.5.0
 
-These are all the timed runs of four builds on 49 and 199 separate machines, by [the manual's method](../../docs/reference/performance.md#method). The newest build comes first, and each table is in the order of running.
+These are all the timed runs of four builds on 49 and 199 separate machines, by [the manual's method](../measurements/figures-of-0-5-to-0-8.md#method). The newest build comes first, and each table is in the order of running.
 Each build had its own set of machines. Waits are in ms, and a pair is the median machine and the highest. In every run that has waits below, every answer was checked, and none was wrong, refused or missing.
 
 ## The final code

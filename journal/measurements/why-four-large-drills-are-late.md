@@ -88,3 +88,9 @@ Commit 066a1598 ran six of the 24 once each, unchanged, at real-time priority on
 
 Release 0.8.0 then ran `panel-leader` with the same seed and had 7,106 / 9,723, and an earlier build of 0.9.0 had 3,152 / 10,252. The load average was about 500 by then.
 So these runs show neither a gain nor a loss, and none was traced. They must be repeated on a quiet machine.
+
+## A large drill on a crowded machine
+
+Five of six large drills once broke `progress` beside other work, and their records were not kept. So we ran `full/panel-leader` (seed 411120900, an early build of 0.9.0) at the lowest priority beside builds, and read the scheduler's counters.
+It broke only `progress`, with a median wait of 8.4 s. **That was the machine.** The validators got 8 to 12 cores of the 22 that they need, while about 110 of their threads were waiting for one.
+Transfers were 2 s late before the first fault. The view changed twice for two faults, receipts never paused for a second, and every transfer got its receipt. This does not show that the drill passes on a quiet machine.

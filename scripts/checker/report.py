@@ -30,7 +30,9 @@ def report(judge: Judge, args: argparse.Namespace) -> int:
     errors = Counter(event["error"] for event in judge.by["harness-error"])
     for error, count in errors.most_common(5):
         print(f"HARNESS {count} times: {error}")
-    lost = [chain.top - loss["base"] for chain, loss in zip(judge.chains, judge.losses, strict=False)]
+    lost = [
+        chain.top - rollback["base"] for chain, rollback in zip(judge.chains, judge.rollbacks, strict=False)
+    ]
     faults = Counter(event["fault"] for event in judge.by["fault"])
     verdict = {
         "checked": judge.checked,

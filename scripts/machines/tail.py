@@ -22,7 +22,7 @@ STAGES = ("credit", "door", "intake", "proposal", "certificate", "execute", "fsy
 ROBBED_CORES_MIN = 2.5
 FETCHES_MIN = 100
 ROWS_MAX = 40
-EVENTS = "the view has changed|made way|much slower|the line is full|broke the rules"
+EVENTS = "the view has changed|made way|much slower|link is full|line is full|broke the rules"
 
 
 def percentile(waits: Waits, share: float) -> float:

@@ -105,7 +105,7 @@ class Validator:
         return {name: value for name, value in self.counters().items() if name.startswith(EACH_SECOND)}
 
     def is_among(self, listed: str) -> bool:
-        leader = self.metrics()["leader"]
+        leader = self.metrics().get("leader", -1)
         roles = {
             "all": True,
             "leader": leader == self.number,
@@ -200,7 +200,7 @@ class Validator:
         result["back_after_s"] = self.await_ready(self.run.measuring_until)
         sleep_until(self.run.measuring_until)
         metrics = self.metrics()
-        result["received_mb"] = round(metrics["received_bytes_total"] / 1e6)
+        result["received_mb"] = round(metrics.get("received_bytes_total", 0) / 1e6)
         result["fetched_mb"] = round(metrics.get('wasted_bytes_total{cause="fetched"}', 0) / 1e6)
 
     def await_ready(self, until: float) -> float | None:

@@ -17,14 +17,22 @@ FOLDERS = {
 }
 # An entry belongs to the component whose words it uses most. These are the words' beginnings.
 COMPONENTS = {
-    "Protocols, leaders and switches": "pbft hotstuff raft panel leader view backstop switch pilot heir",
-    "Admission and flow control": "door window overload mempool pool lease pace flood backlog arrears",
-    "Relays and links": "relay piece parcel datagram parity packet tcp udp uplink circle transport",
+    "Protocols, leaders and switches": (
+        "pbft hotstuff raft panel leader view backstop switch pilot heir transferee"
+    ),
+    "Admission and flow control": (
+        "door window overload mempool pool lease pace flood backlog arrears admission"
+    ),
+    "Relays and links": (
+        "relay piece parcel datagram parity packet tcp udp uplink circle transport shard payload dispers"
+    ),
     "The ledger and its execution": "ledger execut deal currenc issuer signatures merkle cell deadline",
     "Storage, restarts and catching up": "snapshot disk replay laggard catch segment mend delta restart",
-    "Recoveries and checkpoints": "recover loss decision checkpoint undone thie generation backup era",
+    "Recoveries and checkpoints": (
+        "recover loss decision checkpoint undone thie generation backup era rollback canonical"
+    ),
     "Members, keys and access": "retire newcomer motion roster tls founding overseer institution device",
-    "Clients and reads": "client python witness freshness feed stand-in grpc statement",
+    "Clients and reads": "client python witness freshness feed stand-in grpc statement failover",
     "Names and payment files": "name job csv retry payer",
     "The adapter and ISO 20022": "adapter iso pacs camt bic standby uetr",
     "Observers and the archive": "observer archive prun audit",

@@ -134,15 +134,18 @@ def settings() -> Iterator[str]:
 def command_errors(described: set[str]) -> Iterator[Row]:
     """Every code that the commands spell out needs a meaning, unless it is `described` already."""
     statuses = defaultdict(set)
-    code = "".join(file.read_text() for file in (ROOT / "crates/cli/src").rglob("*.rs"))
+    folders = [ROOT / "crates/cli/src", ROOT / "crates/procedures"]
+    code = "".join(file.read_text() for folder in folders for file in folder.rglob("*.rs"))
     for status, maker in enumerate(["refused", "input", "not_now", "unknown"], start=1):
         for name in re.findall(rf'(?:Failure|Self)::{maker}\(\s*"(\w+)"', code):
             statuses[name].add(str(status))
-    listed = re.findall(r"/// - `(\w+)` \(([\d or]+)\): (.*)", source("cli/src/failure.rs"))
+    listed = re.findall(r"/// - `(\w+)` \(([\d or]+)\): (.*)", source("procedures/user-io/src/failure.rs"))
     wrong = statuses.keys() - described - {name for name, *_ in listed}
     wrong |= {name for name, given, _ in listed if f'"{name}"' not in code or statuses[name] - set(given)}
     if wrong:
-        sys.exit(f"crates/cli/src/failure.rs: the list of codes is out of date for {sorted(wrong)}")
+        sys.exit(
+            f"crates/procedures/user-io/src/failure.rs: the list of codes is out of date for {sorted(wrong)}"
+        )
     return ((f"`{name}`", status, meaning) for name, status, meaning in listed)
 
 
@@ -154,13 +157,13 @@ def errors() -> Iterator[str]:
         found = re.findall(rf"((?:Self::\w+(?:\(_\))?[\s|]*)+)=> {result}", source(path))
         return {snake(name): value for names, value in found for name in re.findall(r"::(\w+)", names)}
 
-    names, codes = arms("types/src/outcome.rs", r'"(\w+)"'), arms("api/src/refusal.rs", r"Code::(\w+)")
+    names, codes = arms("types/src/ledger/outcome.rs", r'"(\w+)"'), arms("api/src/refusal.rs", r"Code::(\w+)")
     outcomes = [
-        (names[snake(name)], text) for name, text, _ in members("types/src/outcome.rs", "enum Outcome")
+        (names[snake(name)], text) for name, text, _ in members("types/src/ledger/outcome.rs", "enum Outcome")
     ]
     _, *variants = members("api/proto/switchyard/v1/validator.proto", "enum Cause")
     causes = [(name.removeprefix("CAUSE_").lower(), text) for name, text, _ in variants]
-    exits = members("cli/src/failure.rs", "enum Exit")
+    exits = members("procedures/user-io/src/failure.rs", "enum Exit")
 
     yield "# Errors"
     yield "[Paying once](../concepts/paying-once.md#four-kinds-of-answer) explains what to do next."

@@ -4,7 +4,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyInt, PyString};
 use switchyard_client::Bookmark;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Height, Timestamp, ValidatorId};
 
 use crate::Object;
 use crate::values::uuid_class;

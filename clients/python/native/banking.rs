@@ -3,7 +3,7 @@
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use switchyard_client::{Answered, DealStatus, Hold};
-use switchyard_types::*;
+use switchyard_types::{Currency, DealState, HoldState, Institution, InstitutionId, Registry};
 
 use crate::call::{Answer, answer};
 use crate::session::Session;

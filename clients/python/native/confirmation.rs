@@ -11,7 +11,9 @@ use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use serde_json::{Value, json};
 use switchyard_client::{Error, Placement, write_file};
-use switchyard_types::*;
+use switchyard_types::{
+    EpochChain, Finality, Header, Inclusion, LineReceipt, NewerFormat, Pedigree, ProofError, Receipt, encode,
+};
 
 use crate::Object;
 use crate::arguments::*;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use switchyard_client::{Client, Error, HoldAnswer, Holder, Network, Options, Proofs};
-use switchyard_types::*;
+use switchyard_types::{Currency, Digest, Lookup, Scope, SubmissionId, ValidatorId, limits};
 
 use crate::arguments::{self, *};
 use crate::call::{Answer, Call, answer, plain};
@@ -573,7 +573,7 @@ impl Engine {
         })
     }
 
-    /// Lets the issuer's currency move again after an accepted loss. None if it is not paused.
+    /// Lets the issuer's currency move again after an accepted rollback. None if it is not paused.
     fn resume_currency(&self, key: &PyKey, issuer: &Object) -> PyResult<Call> {
         let (key, issuer) = (key.key.clone(), account(issuer)?);
         self.call(move |session| async move {

@@ -7,7 +7,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use switchyard_client::{self as client, *};
-use switchyard_types::*;
+use switchyard_types::{EffectKind, Height, Operation, Timestamp, Transfer};
 use tokio::sync::Mutex;
 
 use crate::Object;

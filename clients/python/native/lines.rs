@@ -2,7 +2,10 @@
 
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Approved, CurrencyId, CurrencyMotion, Deal, Digest, Generation, Line, LineDetail, LineRef,
+    MemberOrder, Operation, Party, PublicKey, Signature, Transfer, ValidatorId, encode,
+};
 
 use crate::Object;
 use crate::arguments::*;

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyType;
 use switchyard_client::key_file::KeySource;
 use switchyard_client::*;
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Genesis, SecretKey, TestKey, ValidatorId};
 
 use crate::Object;
 use crate::arguments::*;

@@ -7,7 +7,9 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use switchyard_client::*;
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Content, FirstUse, HoldId, LineRef, Lookup, Name, Operation, Outcome, Scope, Submission, Terms,
+};
 use tokio::task::JoinSet;
 
 use crate::Object;

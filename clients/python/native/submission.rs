@@ -7,7 +7,10 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyRange, PyRangeMethods, PyTuple};
 use switchyard_client::{Client, Error, Job, Keys};
-use switchyard_types::*;
+use switchyard_types::{
+    Action, After, Content, Cut, Digest, GenerationMark, Name, NetworkId, Offset, PublicKey, Scope,
+    SecretKey, Signature, Submission, SubmissionId, Terms, encode,
+};
 
 use crate::Object;
 use crate::arguments::*;

@@ -4,7 +4,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyTuple};
 use switchyard_client::{Bookmark, LineResult, PaymentStatus};
-use switchyard_types::*;
+use switchyard_types::{Account, HoldId, Outcome};
 
 use crate::Object;
 

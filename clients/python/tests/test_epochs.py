@@ -129,7 +129,7 @@ def test_an_unknown_outcome_asks_for_an_upgrade_and_is_not_called_false() -> Non
         switchyard.check_receipt(switchyard.Genesis(fields), newer)
 
 
-def test_a_loss_rules_out_the_rivals_of_the_blocks_that_it_lists() -> None:
+def test_a_rollback_rules_out_the_rivals_of_the_blocks_that_it_lists() -> None:
     case = vectors("epochs")["raft"]
     genesis, true = Genesis(case["genesis"]), bytes.fromhex(case["handoff"])
     end = decode(true, Handoff.read)
@@ -137,18 +137,18 @@ def test_a_loss_rules_out_the_rivals_of_the_blocks_that_it_lists() -> None:
     block = replace(end.header, height=height - 3, next_epoch=None, hash=bytes([7] * 32))
     unsigned = Finality((block,), replace(end.certificate, signatures=()))
 
-    def under_a_loss(unlisted: int, hashes: list[bytes]) -> Epochs:
+    def under_a_rollback(unlisted: int, hashes: list[bytes]) -> Epochs:
         """The list begins just above the block before `block`."""
         sealed = uint(height - 4, 8) + bytes(32) + uint(unlisted, 4) + listed(hashes)
         extension = listed([uint(12, 2) + uint(len(sealed), 4) + sealed])
         epochs = Epochs(genesis)
         epochs.extend(resealed(genesis, true, lambda header: header[:-4] + extension))
-        loss = epochs._handoffs[0]
-        epochs._handoffs[0] = replace(loss, header=replace(loss.header, height=height))
+        rollback = epochs._handoffs[0]
+        epochs._handoffs[0] = replace(rollback, header=replace(rollback.header, height=height))
         return epochs
 
-    under_a_loss(0, [block.hash, bytes(32), bytes(32)]).check_finality(unsigned)
+    under_a_rollback(0, [block.hash, bytes(32), bytes(32)]).check_finality(unsigned)
     with pytest.raises(ProofError, match="given block"):
-        under_a_loss(0, [bytes(32)] * 3).check_finality(unsigned)
+        under_a_rollback(0, [bytes(32)] * 3).check_finality(unsigned)
     with pytest.raises(ProofError, match="only sealed"):
-        under_a_loss(1, [bytes(32)] * 2).check_finality(unsigned)
+        under_a_rollback(1, [bytes(32)] * 2).check_finality(unsigned)

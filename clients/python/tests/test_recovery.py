@@ -213,7 +213,7 @@ def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(clust
     assert_goes_back(kept, oldest)
 
 
-def test_a_running_client_follows_a_loss_that_replaced_keys_have_sealed(cluster: Cluster) -> None:
+def test_a_running_client_follows_a_rollback_that_replaced_keys_have_sealed(cluster: Cluster) -> None:
     network, folder = cluster.network, cluster.folder
     back_up(cluster, "old")
     for member in range(3):

@@ -101,6 +101,15 @@ def test_signatures_get_the_validators_verdict(case: Case) -> None:
 
 @each("receipts", "good")
 def test_a_good_receipt_proves_its_outcomes(case: Case) -> None:
+    assert_proves(case)
+
+
+@each("additions", "blocks", folders=("5/",))
+def test_a_receipt_of_what_version_5_adds_proves_its_outcomes(case: Case) -> None:
+    assert_proves(case)
+
+
+def assert_proves(case: Case) -> None:
     proved = check_receipt(Genesis(case["genesis"]), bytes.fromhex(case["receipt"]))
     assert case["proves"] == {
         "id": str(proved.submission.content.id),

@@ -1,4 +1,4 @@
-"""Many payments at once, failing validators and slow lines, against live validators."""
+"""Many payments at once, failing validators and slow uplinks, against live validators."""
 
 import asyncio
 import os
@@ -82,7 +82,7 @@ def test_a_frozen_validator_is_left(cluster: Cluster, has_answered: bool) -> Non
 
 
 @asynccontextmanager
-async def slow_line(
+async def slow_uplink(
     network: Network, bytes_per_second: int, counts_answers: bool = True
 ) -> AsyncIterator[tuple[Network, Callable[[], int]]]:
     """The network behind one line, and a count of the bytes that have crossed it."""
@@ -115,26 +115,22 @@ async def slow_line(
         yield replace(network, addresses=tuple(addresses)), lambda: carried
 
 
-# The mark is not strict, since the bug shows in only about half of the runs.
-@pytest.mark.xfail(
-    strict=False, raises=pytest.RaisesExc(AssertionError, match="copies"), reason="known issue"
-)
-def test_on_a_slow_line_a_queue_of_payments_is_sent_once(network: Network) -> None:
+def test_on_a_slow_uplink_a_queue_of_payments_is_sent_once(network: Network) -> None:
     async def scenario() -> None:
-        line = slow_line(network, 62_500, counts_answers=False)
-        async with line as (far, sent), AsyncClient(far) as client:
+        uplink = slow_uplink(network, 62_500, counts_answers=False)
+        async with uplink as (far, sent), AsyncClient(far) as client:
             submissions = [pay(client, network, Transfer(5, 5, 1, "x" * 35)) for _ in range(600)]
             confirmations = await asyncio.gather(*map(client.submit, submissions))
             assert all(confirmations)
             needed = sum(len(one.encode()) for one in submissions)
             assert sent() < 1.25 * needed, "the client has sent copies"
 
-    # It shows in only some rounds.
+    # Where the frames end differs from round to round.
     for _ in range(5):
         asyncio.run(scenario())
 
 
-def test_on_a_slow_line_nothing_times_out_or_comes_twice(network: Network, client: Client) -> None:
+def test_on_a_slow_uplink_nothing_times_out_or_comes_twice(network: Network, client: Client) -> None:
     key, transfers = network.genesis.test_account_key(4), [Transfer(4, 4, 1, "x" * 35)] * 2_000
     first, second = client.submit(client.sign(key, transfers)), client.submit(client.sign(key, transfers))
     size = len(first.receipt)
@@ -143,7 +139,7 @@ def test_on_a_slow_line_nothing_times_out_or_comes_twice(network: Network, clien
         return sum([len(run) async for run in reader.credit_runs(first.height, second.height, account=4)])
 
     async def scenario() -> None:
-        async with slow_line(network, 62_500) as (far, carried):
+        async with slow_uplink(network, 62_500) as (far, carried):
             async with AsyncClient(far, timeout_seconds=1) as hasty:
                 assert (await hasty.receipt(4, first.submission.content.id)).height == first.height
                 assert await count_credits(hasty) == 4_000

@@ -4,7 +4,7 @@
 //! That rests on the chain, and on nothing that the adapter has stored:
 //!
 //! 1. Every payment carries its key on the chain ([`tag`]).
-//! 2. The index lists the member's lines of the last five days, from the chain that stands ([`books::follower`]).
+//! 2. The index lists the member's lines of the last five days, from the canonical chain ([`books::follower`]).
 //!    A key is unused only if the index has read every block, or its operator has accepted the [gap](books::gaps).
 //! 3. The adapter pays only during a [tenure](paying::tenure), which begins once it has raised the fences of all its keys and
 //!    the index has reached that block. Whatever was signed before is then either in the index or dead.

@@ -10,7 +10,9 @@ mod testimony;
 tonic::include_proto!("switchyard.v1");
 
 pub use outcomes_digest::OutcomesDigest;
-pub use refusal::{AWAITS_CLOCKS, ID_STILL_OPEN, NO_QUORUM_FOR_LATEST, NO_QUORUM_FOR_STANDING, ask_by};
+pub use refusal::{
+    AWAITS_CLOCKS, ID_STILL_OPEN, NO_QUORUM_FOR_CANONICAL_CHAIN, NO_QUORUM_FOR_LATEST, ask_by,
+};
 pub use short::{Lengthener, Shortener};
 pub use testimony::Witness;
 pub use validator_client::ValidatorClient;
@@ -38,7 +40,7 @@ pub const FIRST_CREDIT_BYTES: u64 = 64 << 10;
 pub const UNCREDITED_WINDOW_BYTES: u64 = 4 << 20;
 /// So many reads of one connection, of up to 1,024 items each, wait for their turn. Further ones may be refused as busy.
 pub const READS_IN_FLIGHT_MAX: usize = 64;
-/// The header of a read whose client checks for itself that the chain stands, so that the validator need not.
+/// The header of a read whose client checks for itself that the chain is canonical, so that the validator need not.
 pub const CHECKS_FRESHNESS_HEADER: &str = "switchyard-checks-freshness";
 /// The header that names the institution for which a call is made, by a BIC.
 pub const INSTITUTION_HEADER: &str = "switchyard-institution";

@@ -15,7 +15,8 @@ pub const AWAITS_CLOCKS: &str = "holds, accepts and joins wait, since too few va
 /// The details of `behind` for a read that no quorum has attested. Any other `behind` may be for a height that does not exist.
 pub const NO_QUORUM_FOR_LATEST: &str = "this validator is catching up, or is not in touch with a quorum";
 /// See [`NO_QUORUM_FOR_LATEST`].
-pub const NO_QUORUM_FOR_STANDING: &str = "this validator hears too few peers to know that its chain stands";
+pub const NO_QUORUM_FOR_CANONICAL_CHAIN: &str =
+    "this validator hears too few peers to know that its chain stands";
 /// Ends the detail of [`ask_by`] while the asker's own submission under that id is still possible.
 pub const ID_STILL_OPEN: &str =
     ". If this account has signed a submission under that id too, that one can still settle";

@@ -19,7 +19,10 @@ use switchyard_harness::ports::Host;
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::Spec;
 use switchyard_node::tls::{KeySource, write_identity};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, BankNames, FaultModel, Finality, Height, InstitutionId, InstitutionPost, InstitutionRow,
+    RegistryChange, RegistryMotion, RegistryOrder, RowsProof, ValidatorId,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

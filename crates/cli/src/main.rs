@@ -7,19 +7,17 @@ mod output;
 
 mod commands;
 mod connect;
-mod failure;
-mod offline;
 mod options;
 mod protocols;
-mod report;
 mod signals;
 mod user;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use switchyard_user_io::Failure;
 
-use crate::failure::Failure;
+use crate::output::{end_with_failure, end_with_report};
 
 #[global_allocator]
 static ALLOCATOR: switchyard_node::Counting<mimalloc::MiMalloc> =
@@ -46,21 +44,22 @@ fn main() -> ExitCode {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     signals::obey_as_first_process();
     output::survive_file_size_limit();
+    switchyard_user_io::notes::send_to(|line| note!("{line}"));
     switchyard_node::allow_many_files();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
-            return Failure::input("usage", error.render().to_string().trim_end()).print(true);
+            return end_with_failure(&Failure::input("usage", error.render().to_string().trim_end()), true);
         }
         Err(error) if error.use_stderr() => error.exit(),
         Err(help) => {
             return help
                 .print()
-                .map_or_else(|error| output::lost(error).print(false), |()| ExitCode::SUCCESS);
+                .map_or_else(|error| end_with_failure(&output::lost(error), false), |()| ExitCode::SUCCESS);
         }
     };
     match cli.command.run(cli.json) {
-        Ok(report) => report.print(cli.json),
-        Err(failure) => failure.print(cli.json),
+        Ok(report) => end_with_report(report, cli.json),
+        Err(failure) => end_with_failure(&failure, cli.json),
     }
 }

@@ -9,7 +9,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use switchyard_types::ValidatorId;
+use switchyard_payment_files::money_file;
+use switchyard_types::{AccountId, ValidatorId};
+use switchyard_user_io::values;
+use switchyard_user_io::values::seconds;
 
 /// For every command that talks to a network.
 #[derive(clap::Args, Clone)]
@@ -31,13 +34,36 @@ pub struct NetOptions {
     pub timeout: Duration,
 }
 
-/// The longest span that an option takes: far enough from overflow to add to any clock.
-const SECONDS_MAX: f64 = 1e7;
+#[derive(clap::Args)]
+pub struct IssuerOptions {
+    /// The issuer's account, in which --name counts. It is needed once a motion has named the issuer, except on a test network
+    #[arg(long, visible_alias = "from", value_name = "ACCOUNT", value_parser = values::account)]
+    pub issuer: Option<AccountId>,
+}
 
-/// Reads a span such as `30` or `0.5`.
-pub fn seconds(text: &str) -> Result<Duration, String> {
-    match text.parse() {
-        Ok(seconds @ 0.0..=SECONDS_MAX) => Ok(Duration::from_secs_f64(seconds)),
-        _ => Err(format!("expected a number of seconds from 0 to {SECONDS_MAX}")),
+#[derive(clap::Args)]
+pub struct ArchiveOption {
+    /// Answer from this archive, which needs no validator: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "URL", conflicts_with_all = ["validator", "observer"])]
+    pub archive: Option<String>,
+}
+
+/// What the user says about the file.
+#[derive(clap::Args)]
+pub struct Checks {
+    /// A column of the file that is to have no effect, by its name or its number from 1. Repeat it for several
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    ignored: Vec<String>,
+    /// Do nothing unless the file has this many amounts
+    #[arg(long, value_name = "N")]
+    expect_count: Option<usize>,
+    /// Do nothing unless the file's amounts add up to this, in minor units
+    #[arg(long, value_name = "AMOUNT")]
+    expect_total: Option<u128>,
+}
+
+impl From<&Checks> for money_file::Checks {
+    fn from(&Checks { ref ignored, expect_count, expect_total }: &Checks) -> Self {
+        Self { ignored: ignored.clone(), expect_count, expect_total, is_begun: false }
     }
 }

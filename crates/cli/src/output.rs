@@ -4,11 +4,11 @@ use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-
-use crate::failure::Failure;
+use switchyard_user_io::{Failure, Report};
 
 const READER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -52,4 +52,21 @@ pub async fn reader_gone() -> Failure {
 
 pub fn lost(error: io::Error) -> Failure {
     Failure::output_lost("standard output", error)
+}
+
+/// For a command that goes on afterwards.
+pub fn print_report(report: &Report, json: bool) -> Result<(), Failure> {
+    report.shown(json).map_or(Ok(()), print_line)
+}
+
+pub fn end_with_report(report: Report, json: bool) -> ExitCode {
+    let ending = print_report(&report, json).and_then(|()| report.ending());
+    ending.map_or_else(|failure| end_with_failure(&failure, false), Into::into)
+}
+
+pub fn end_with_failure(failure: &Failure, json: bool) -> ExitCode {
+    if (!json || print_line(serde_json::json!(failure)).is_err()) && !failure.is_logged() {
+        note!("error: {failure}");
+    }
+    failure.exit().into()
 }

@@ -3,10 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 
+use futures_util::future::select_all;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+use switchyard_user_io::Failure;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-
-use crate::failure::Failure;
 
 /// No command has taken the signals over.
 static ARE_FATAL: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
@@ -26,28 +26,27 @@ pub fn leave_to_the_command() {
 }
 
 /// From its creation on, these signals no longer end the process, so that it can clean up.
-pub struct StopSignals([Signal; 4]);
+pub struct StopSignals(Vec<Signal>);
 
 impl StopSignals {
     pub fn catch() -> Result<Self, Failure> {
         let catch = |kind| signal(kind).map_err(|error| Failure::not_now("system", error));
-        let signals = Self([
-            catch(SignalKind::interrupt())?,
-            catch(SignalKind::terminate())?,
-            catch(SignalKind::hangup())?,
-            catch(SignalKind::quit())?,
-        ]);
+        let hangup = (!is_ignored(SIGHUP)).then_some(SIGHUP);
+        let numbers = [SIGINT, SIGTERM, SIGQUIT].into_iter().chain(hangup);
+        let signals = Self(numbers.map(SignalKind::from_raw).map(catch).collect::<Result<_, _>>()?);
         leave_to_the_command();
         Ok(signals)
     }
 
     pub async fn received(&mut self) {
-        let [interrupt, terminate, hangup, quit] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            _ = hangup.recv() => {}
-            _ = quit.recv() => {}
-        }
+        select_all(self.0.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
     }
+}
+
+/// `nohup` starts a program in this way, and a handler would undo that.
+fn is_ignored(signal: i32) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok())
+        .is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }

@@ -6,7 +6,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use switchyard_api::question::Call;
 use switchyard_api::{AccountState, AccountsReply, AccountsRequest, READ_ACCOUNTS_MAX, READ_PROOFS_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, AccountsProof, CurrencyId, Genesis, Header, Height, InstitutionId, Scope,
+    ValidatorId, ValidatorSet,
+};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -77,7 +80,7 @@ impl Client {
             return self.pages(accounts, height, proofs).await;
         }
         if height.is_some() {
-            return self.standing(None, || self.pages(accounts, height, proofs)).await;
+            return self.on_canonical_chain(None, || self.pages(accounts, height, proofs)).await;
         }
         loop {
             let (asking, latest) = (self.asking(), self.latest_header().await?);
@@ -193,7 +196,7 @@ impl Client {
                 false => words.hear((answer, is_trusted)),
             };
             let (answer, is_trusted) = client.race(plan, ask, judge).await?;
-            // A caller that wants proofs or witnesses sees to it that they stand.
+            // A caller that wants proofs or witnesses sees to it that they are canonical.
             if is_trusted || proofs != Proofs::Skipped || self.words_stand(asking).await? {
                 return Ok(answer);
             }

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use prost::Message;
 use switchyard_api::question::Call;
 use switchyard_api::{AncestryReply, AncestryRequest, Cause, Question, Refusal, WitnessRequest};
-use switchyard_types::*;
+use switchyard_types::{Committee, Digest, Header, ValidatorId};
 use tokio::time::timeout;
 
 use crate::channel::Api;
@@ -39,8 +39,9 @@ pub(crate) async fn fetch_ancestry(
         reply => return check(reply?.into_inner()),
     };
     let question = Question { challenge: vec![0; 16].into(), call: Some(Call::GetAncestry(request)) };
-    let errands = Vec::from_iter(members.validators().map(|member| carry(source, &question, member)));
-    let mut replies = stream::iter(errands).buffer_unordered(CARRIED_AT_ONCE);
+    let proxied_requests =
+        Vec::from_iter(members.validators().map(|member| carry(source, &question, member)));
+    let mut replies = stream::iter(proxied_requests).buffer_unordered(CARRIED_AT_ONCE);
     while let Some(reply) = replies.next().await {
         if let Some(Ok(ancestry)) = reply.map(check) {
             return Ok(ancestry);

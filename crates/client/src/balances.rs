@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use switchyard_api::question::Call;
 use switchyard_api::{AccountsReply, AccountsRequest, LatestBlock, READ_PROOFS_MAX};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, AccountsProof, Height, Scope, ValidatorId};
 
 use crate::accounts::{check_proofs, claimed, require_seen};
 use crate::grouping::fill_in;
@@ -150,16 +150,16 @@ async fn ask_for_word(
     Ok((Height(reply.height), stated(ids, &reply)?))
 }
 
-/// The `stand_in` proves which block is the latest, and with it that the chain stands.
+/// The `failover` proves which block is the latest, and with it that the chain is canonical.
 async fn ask_witnesses(
     client: &Client,
-    stand_in: &Arc<Link>,
+    failover: &Arc<Link>,
     ids: &Arc<[AccountId]>,
 ) -> Result<Option<(Height, Amounts)>, Setback> {
-    let (height, asked) = (proved_latest(client, stand_in).await?.height, ids.clone());
+    let (height, asked) = (proved_latest(client, failover).await?.height, ids.clone());
     let request = AccountsRequest { height: Some(height.0), without_proofs: true, ..request_for(ids) };
     let word = move |reply: AccountsReply| stated(&asked, &reply).ok().filter(|_| reply.height == height.0);
-    let agreed = client.agreed_word(stand_in.validator, Call::GetAccounts(request), word).await;
+    let agreed = client.agreed_word(failover.validator, Call::GetAccounts(request), word).await;
     Ok(agreed.map(|amounts| (height, amounts)))
 }
 

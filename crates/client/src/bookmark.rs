@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Serialize, Serializer};
-use switchyard_types::*;
+use switchyard_types::{Digest, Header, Height, encode};
 
 /// Marks the 16 bytes of a [`Base`]. Release 0.8.0 takes them for a recovery that lies far ahead, and so passes over them.
 const IS_BASE: u64 = 1 << 63;
@@ -20,12 +20,12 @@ fn start_of(hash: Digest) -> HashStart {
 }
 
 /// A block's hash, and the recoveries that it rests on. If a later recovery gives the block up, they show where its
-/// chain parts from the one that stands. In text it is hexadecimal: the hash, and up to 32 bytes for each recovery.
+/// chain parts from the canonical one. In text it is hexadecimal: the hash, and up to 32 bytes for each recovery.
 #[derive(Clone, Debug, Eq)]
 pub struct Bookmark {
     pub(crate) block: Digest,
     pub(crate) recoveries: Vec<Landmark>,
-    /// Those of the recoveries, and of a later loss that alone has made the block final. Release 0.8.0 stored none.
+    /// Those of the recoveries, and of a later rollback that alone has made the block final. Release 0.8.0 stored none.
     pub(crate) bases: Vec<Base>,
 }
 
@@ -43,8 +43,9 @@ impl Bookmark {
         let bases = recoveries.iter().zip(earlier).filter_map(|(recovery, earlier)| {
             let (base, sealed) =
                 (Height(recovery.height.0 - 1), recovery.sealed_blocks().map(|its| its.certified));
-            let is_loss = || recovery.next_epoch.as_ref().and_then(|next| next.recovery()?.loss).is_some();
-            let certified = || sealed.unwrap_or_else(|| if is_loss() { earlier } else { base }).min(base);
+            let is_rollback =
+                || recovery.next_epoch.as_ref().and_then(|next| next.recovery()?.rollback).is_some();
+            let certified = || sealed.unwrap_or_else(|| if is_rollback() { earlier } else { base }).min(base);
             (base < height || sealed.is_some_and(|certified| certified < height)).then(|| Base {
                 height: base,
                 certified: certified(),
@@ -78,7 +79,7 @@ impl Landmark {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Base {
     pub height: Height,
-    /// The blocks after this one may have been only sealed, so a second loss may return to their rivals.
+    /// The blocks after this one may have been only sealed, so a second rollback may return to their rivals.
     pub certified: Height,
     hash_start: HashStart,
 }

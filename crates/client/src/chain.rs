@@ -10,15 +10,19 @@ use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use switchyard_api::{Cause, HandoffsReply, HandoffsRequest, RosterRequest};
-use switchyard_types::*;
+use switchyard_types::{
+    Approved, CheckpointTie, Decision, Digest, Epoch, EpochChain, EpochNumber, Era, Finality, FormatVersion,
+    Generation, Genesis, Handoff, Handoffs, Header, Height, NetworkId, Precedence, ProofError, PublicKey,
+    RecoveryId, Registry, Roster, SubmissionId, ValidatorId, Verified, limits,
+};
 
 use crate::Network;
 use crate::ancestry::fetch_ancestry;
+use crate::canonical::fetch_proof;
 use crate::channel::Api;
 use crate::directory::Directory;
 use crate::members::Seats;
 use crate::setback::{Setback, decode};
-use crate::standing::fetch_proof;
 
 /// Enough for the slowest validator's answers to find a header that the fastest has proved.
 const HEADERS_KEPT: usize = 4096;
@@ -480,7 +484,7 @@ impl Chain {
         Ok((epochs.newest_recovery() != known, handoffs))
     }
 
-    /// If `handoff` is a recovery's, what was proved from its height on may no longer stand.
+    /// If `handoff` is a recovery's, what was proved from its height on may no longer be canonical.
     fn forget_given_up(&self, handoff: &Handoff) {
         if handoff.recovery().is_some() {
             *self.recent.write() = Recent::default();

@@ -21,7 +21,7 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::chain::Chain;
-use crate::line::{Line, Watched};
+use crate::connection::{Connection, Watched};
 use crate::tls::Tls;
 use crate::{Error, Network};
 
@@ -68,7 +68,7 @@ pub(crate) struct Channels {
     opened: Box<[OnceLock<Box<Opened>>]>,
 }
 
-type Opened = (Api, Arc<Line>);
+type Opened = (Api, Arc<Connection>);
 
 impl Channels {
     /// Needs a Tokio runtime. It fails if a listed address cannot be used.
@@ -124,13 +124,13 @@ impl Channels {
 
     /// The dialler finds the address and adds TLS itself, because the library's settings are fixed when a channel is made.
     pub fn open(&self, source: ValidatorId, fixed: Option<String>) -> Opened {
-        let line = Arc::<Line>::default();
+        let connection = Arc::<Connection>::default();
         let dialler = Arc::new(Dialler {
             source,
             fixed,
             chain: self.chain.clone(),
             tls: self.tls.clone(),
-            line: line.clone(),
+            connection: connection.clone(),
         });
         let scheme = if self.tls.is_some() { "https" } else { "http" };
         let origin =
@@ -148,7 +148,7 @@ impl Channels {
         (
             ValidatorClient::with_interceptor(channel, self.institution.clone())
                 .max_decoding_message_size(reply_bytes_max),
-            line,
+            connection,
         )
     }
 }
@@ -163,7 +163,7 @@ struct Dialler {
     fixed: Option<String>,
     chain: Arc<Chain>,
     tls: Option<Arc<Tls>>,
-    line: Arc<Line>,
+    connection: Arc<Connection>,
 }
 
 impl Dialler {
@@ -191,7 +191,7 @@ impl Dialler {
         dialler.set_nodelay(true);
         // It shares this time among a name's addresses.
         dialler.set_connect_timeout(Some(CONNECT_WAIT_MAX));
-        let socket = Watched::new(dialler.oneshot(uri).await?.into_inner(), self.line.clone());
+        let socket = Watched::new(dialler.oneshot(uri).await?.into_inner(), self.connection.clone());
         let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
         let posted = self.chain.directory.contact(self.source).api_certificates;
         let posted = posted.filter(|_| self.fixed.is_none()).unwrap_or_default();

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use switchyard_types::*;
+use switchyard_types::{EpochChain, EpochNumber, Genesis, NetworkId, encode};
 
 use crate::file::{FileError, read_text};
 

@@ -11,17 +11,21 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{
+    EpochChain, EpochNumber, Finality, FormatVersion, Generation, Height, Inclusion, NetworkId, Pedigree,
+    Receipt, Timestamp, ValidatorId, ValidatorSet,
+};
 use tokio::time::{Instant, timeout_at};
 
 use crate::absent::Dispensable;
 use crate::balances::BalanceReads;
+use crate::canonical::CanonicalCheck;
 use crate::chain::Chain;
 use crate::channel::Channels;
+use crate::connection::{Connection, TRANSFER_MAX, TRICKLE_MAX};
 use crate::distances::Distances;
 use crate::health::Health;
 use crate::latest::LatestReads;
-use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::links::Links;
 use crate::look::Looks;
@@ -30,7 +34,6 @@ use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
-use crate::standing::Standing;
 use crate::streams::{Streams, Use};
 use crate::submit::Unsent;
 use crate::{Confirmation, Error, Network, channel};
@@ -90,7 +93,7 @@ pub(crate) struct Shared {
     /// On the connections of the two kinds of links.
     pub streams: Arc<Streams>,
     pub bulk_streams: Arc<Streams>,
-    pub standing: Standing,
+    pub canonical: CanonicalCheck,
     pub looks: Arc<Looks>,
     pub latest: LatestReads,
     pub balances: BalanceReads,
@@ -156,7 +159,7 @@ impl Client {
             bulk_streams: Streams::new(bulk_channels, Use::Files, healths),
             chain,
             home: committee.in_turn(rand::random()),
-            standing: Standing::default(),
+            canonical: CanonicalCheck::default(),
             looks: Arc::default(),
             latest: LatestReads::default(),
             balances: BalanceReads::default(),
@@ -250,26 +253,29 @@ impl Client {
         validator: ValidatorId,
         answer: impl Future<Output = T>,
     ) -> Option<T> {
-        self.await_on(&self.link(validator).line, self.timeout, self.transfer_max(), answer).await
+        self.await_on(&self.link(validator).connection, self.timeout, self.transfer_max(), answer).await
     }
 
     /// Waits for `patience`, and then while bytes keep coming and can be honest, up to `longest`.
     pub(crate) async fn await_on<T>(
         &self,
-        line: &Line,
+        connection: &Connection,
         patience: Duration,
         longest: Duration,
         answer: impl Future<Output = T>,
     ) -> Option<T> {
-        let (began, mut waiting) = (Instant::now(), pin!(line.wait(patience, longest, answer)));
+        let (began, mut waiting) = (Instant::now(), pin!(connection.wait(patience, longest, answer)));
         let mut look_at = began + first_review(patience.max(self.timeout));
         loop {
             if let Ok(answer) = timeout_at(look_at, &mut waiting).await {
                 return answer;
             }
             let (now, least) = (Instant::now(), began + patience.max(self.timeout));
-            let end =
-                if line.excuse(began, longest) > now { least.max(self.overtime_until(began)) } else { least };
+            let end = if connection.excuse(began, longest) > now {
+                least.max(self.overtime_until(began))
+            } else {
+                least
+            };
             look_at = Some(end.min(now + REVIEW_INTERVAL)).filter(|_| now < end)?;
         }
     }
@@ -362,7 +368,7 @@ impl Client {
     }
 
     /// A source for a stream, by chance, and not one that has `failed` unless all have. A suspect gets its turn too.
-    /// Its stand-in would be whoever opens streams soonest, which may be a liar that then sends nothing.
+    /// Its failover validator would be whoever opens streams soonest, which may be a liar that then sends nothing.
     pub(crate) fn draw_validator(&self, failed: &ValidatorSet) -> ValidatorId {
         let untried = self.validators().filter(|validator| !failed.contains(*validator));
         let drawn = untried.choose(&mut rand::rng()).unwrap_or_else(|| self.any_validator());

@@ -3,7 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Content, Digest, Entry, Finality, Header, Height, Inclusion, Outcome, PathMemo, ProofError, SubmissionId,
+    ValidatorId, ValidatorSet, Verified,
+};
 
 use crate::chain::Sealed;
 use crate::members::Witnesses;

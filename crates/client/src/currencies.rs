@@ -6,7 +6,10 @@ use std::sync::Arc;
 use futures_util::TryFutureExt;
 use switchyard_api::question::Call;
 use switchyard_api::{CurrenciesReply, CurrenciesRequest};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, AccountOrder, Action, CurrenciesProof, Currency, CurrencyId, Height, Line, MemberOrder,
+    Operation, Outcome, PublicKey, Transfer, ValidatorId,
+};
 
 use crate::latest::Challenge;
 use crate::link::Link;
@@ -61,9 +64,9 @@ impl Client {
         self.pay(keys, &Job::new(label, [Line::new(Operation::Redeem, transfer)])).await
     }
 
-    /// Lets the currency of `issuer` move again after an accepted loss. None if it is not paused.
+    /// Lets the currency of `issuer` move again after an accepted rollback. None if it is not paused.
     ///
-    /// The order is never signed anew, so it cannot lift the pause of a later loss, which the issuer has not looked into.
+    /// The order is never signed anew, so it cannot lift the pause of a later rollback, which the issuer has not looked into.
     pub async fn resume_currency(
         &self,
         keys: &dyn Keys,

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_types::limits::{END_REMEMBERED, HOLD_LIFE_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, CurrencyId, Deal, DealId, DealState, Generation, Height, HoldKind, HoldRecord, Line,
+    Operation, Outcome, Party, SubmissionError, Terms, Timestamp, Transfer, share_id,
+};
 
 use crate::link::Link;
 use crate::records::{self, Records};
@@ -241,15 +244,19 @@ impl Client {
         Ok(payment.receipt.map_or(Answered { outcome, repeat: false, line: None, lack: None }, Answered::by))
     }
 
-    /// A loss that keeps a party's join may have undone its cancellation, and the debts may have been settled in another way.
-    /// The ledger refuses such a join too, but only after a loss in version 4 or later.
+    /// A rollback that keeps a party's join may have undone its cancellation, and the debts may have been settled in another way.
+    /// The ledger refuses such a join too, but only after a rollback in version 4 or later.
     fn require_no_lost_cancellation(&self, status: &DealStatus) -> Result<(), Error> {
-        let last_loss =
-            self.epochs().handoffs().iter().rfind(|its| its.loss().is_some()).map(|its| its.header.height);
-        if status.joined.iter().all(|(_, joined)| Some(*joined) > last_loss) {
+        let last_rollback = self
+            .epochs()
+            .handoffs()
+            .iter()
+            .rfind(|its| its.rollback().is_some())
+            .map(|its| its.header.height);
+        if status.joined.iter().all(|(_, joined)| Some(*joined) > last_rollback) {
             return Ok(());
         }
-        let detail = "the deal was open before an accepted loss, which may have undone its cancellation, so it was not joined. \
+        let detail = "the deal was open before an accepted rollback, which may have undone its cancellation, so it was not joined. \
                       Cancel it, and make a new deal for whatever is still owed";
         Err(Error::Refused { cause: Cause::Conflict, detail: detail.into() })
     }
@@ -325,6 +332,8 @@ fn judge(
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{HoldRoom, ValidatorId};
+
     use super::*;
 
     #[test]

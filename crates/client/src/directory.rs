@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use switchyard_types::*;
+use switchyard_types::{
+    Committee, Contact, Digest, EpochChain, EpochNumber, Genesis, Header, Height, NetworkId, Roster,
+    ValidatorId, limits,
+};
 use tokio::time::Instant;
 
 use crate::file::{Placement, read_text, write_file};

@@ -1,7 +1,7 @@
 //! How a request ends without an answer.
 
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{Digest, Height, Outcome, SubmissionError, ValidatorId};
 
 use crate::race::is_for_now;
 use crate::{Bookmark, Confirmation, FileError};
@@ -65,7 +65,7 @@ pub enum Error {
     #[error("{detail}")]
     Pruned { detail: String },
     /// A recovery gave up blocks that a follower has read. Unless `is_certain`, it was not told its last block, and so only
-    /// may have. What it read up to `kept_height` stands, and any later block that stands comes again.
+    /// may have. What it read up to `kept_height` is canonical, and any later canonical block comes again.
     #[error(
         "a recovery gave up blocks after block {kept_height}, and {}. Undo all that you took after it, and go on from \
          block {} with {kept_block} as the last block",

@@ -1,14 +1,17 @@
 //! Fences, with which a restarted service shuts out its earlier payments.
 //!
-//! A loss can undo a raise, and so bring back an earlier number or free a later one. A [`Fence`] is therefore a number together
-//! with the generation that the last loss before its raise began. What is paid behind it signs no generation beyond the next loss.
+//! A rollback can undo a raise, and so bring back an earlier number or free a later one. A [`Fence`] is therefore a number together
+//! with the generation that the last rollback before its raise began. What is paid behind it signs no generation beyond the next rollback.
 
 use std::fmt;
 use std::str::FromStr;
 
 use switchyard_api::Cause;
 use switchyard_types::limits::{GUARDED_FENCES, least_fence_step};
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, AccountOrder, Action, Generation, GenerationMark, GenerationPlace, Handoff, Header,
+    INSTITUTION_FENCES, Terms,
+};
 
 use crate::{Client, Confirmation, Error, Keys};
 
@@ -21,7 +24,7 @@ const RANKS: u64 = 19;
 /// What a raise gives its caller. As text and as a `u128` it is the bare number, with `since` in the upper 64 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Fence {
-    /// The generation that the last loss before the raise began, if the network has had one.
+    /// The generation that the last rollback before the raise began, if the network has had one.
     pub since: Option<GenerationMark>,
     /// What the ledger keeps for the key, and a submission signs.
     pub number: u64,
@@ -34,7 +37,7 @@ impl Fence {
     }
 }
 
-/// A fence of a network that has had no loss.
+/// A fence of a network that has had no rollback.
 impl From<u64> for Fence {
     fn from(number: u64) -> Self {
         Self { since: None, number }
@@ -76,7 +79,7 @@ impl FromStr for Fence {
 }
 
 /// The number above `floor` for this `choice`, with the remainder of `rank`. Programs of release 0.8.0 hold a bare number,
-/// and rely on its not coming back after a loss.
+/// and rely on its not coming back after a rollback.
 fn number_after(floor: u64, rank: u64, choice: u64) -> u64 {
     (floor / RANKS + 1 + choice % CHOICES).saturating_mul(RANKS).saturating_add(rank % RANKS)
 }
@@ -85,7 +88,7 @@ impl Client {
     /// Raises the fence of the key that owns `account`, and returns the new one with the order's receipt. No later block
     /// includes a payment of that key which is made behind another fence. Two callers never get the same one.
     ///
-    /// An open institution has one fence for all its keys, which only a settlement account raises. An accepted loss ends every
+    /// An open institution has one fence for all its keys, which only a settlement account raises. An accepted rollback ends every
     /// fence, since it may have undone a later raise.
     pub async fn raise_fence(
         &self,
@@ -115,14 +118,14 @@ impl Client {
         loop {
             let Account { fence, institution, .. } = standing().await?;
             let base = institution.map_or(base, |_| INSTITUTION_FENCES.start);
-            let past @ (since, rank) = self.last_loss_and_rank();
+            let past @ (since, rank) = self.last_rollback_and_rank();
             let floor = (fence + least_fence_step(fence)).max(base + self.id_time().0);
             let number = number_after(floor, rank, rand::random());
             let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
             // The order signs the old number, so it is itself fenced off if another caller is first.
             let terms = Fence { since, number: fence }.impose(self.terms());
             match self.pay_unnamed(keys, terms, &order, &[], |_| Ok(())).await {
-                _ if self.last_loss_and_rank() != past => {}
+                _ if self.last_rollback_and_rank() != past => {}
                 Ok(receipt) if receipt.outcomes()[0].is_success() => {
                     return Ok((Fence { since, number }, receipt));
                 }
@@ -133,27 +136,30 @@ impl Client {
         }
     }
 
-    /// The generation that the last loss began, and a rank that is higher than that of any chain which the newest recovery has given up.
-    fn last_loss_and_rank(&self) -> (Option<GenerationMark>, u64) {
+    /// The generation that the last rollback began, and a rank that is higher than that of any chain which the newest recovery has given up.
+    fn last_rollback_and_rank(&self) -> (Option<GenerationMark>, u64) {
         let epochs = self.epochs();
-        let loss = epochs.handoffs().iter().rfind(|its| its.loss().is_some());
+        let rollback = epochs.handoffs().iter().rfind(|its| its.rollback().is_some());
         let newest = epochs.handoffs().recoveries().next_back();
         let attempt = newest.and_then(|its| its.certificate.statement.slot.round.attempt());
         (
-            loss.and_then(Handoff::generation_begun).map(|its| its.mark()),
+            rollback.and_then(Handoff::generation_begun).map(|its| its.mark()),
             attempt.map_or(0, |its| u64::from(its) + 1),
         )
     }
 
     /// These `terms` for a signing in `generation`. With a fence, they name a generation in which that stood, or else none for
-    /// the first. They keep it if a loss has come since, so that no block includes the signing.
+    /// the first. They keep it if a rollback has come since, so that no block includes the signing.
     pub(crate) fn terms_in(&self, generation: Generation, terms: Terms) -> Terms {
         let mut mark = generation.mark();
         if terms.fence.is_some() && terms.generation != Some(mark) {
             let (epochs, first) = (self.epochs(), Generation::first(self.network_id()));
             let own = terms.generation.unwrap_or(first.mark());
             let has_lasted = |last: &Header| {
-                epochs.handoffs().iter().all(|its| its.loss().is_none() || its.header.height < last.height)
+                epochs
+                    .handoffs()
+                    .iter()
+                    .all(|its| its.rollback().is_none() || its.header.height < last.height)
             };
             if !matches!(epochs.place_of(own), GenerationPlace::Earlier { last } if has_lasted(last)) {
                 mark = own;
@@ -206,7 +212,7 @@ mod tests {
 
     /// That release took any of the 65,536 numbers above the time or the fence, whichever was higher.
     #[test]
-    fn no_fence_of_release_0_7_0_comes_back_after_a_loss() {
+    fn no_fence_of_release_0_7_0_comes_back_after_a_rollback() {
         let old = fences(None, (1..=1 << 16).map(|step| (1 << 50) + step));
         assert!(fences(Some(1), numbers(1)).is_disjoint(&old));
     }

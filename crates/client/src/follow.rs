@@ -18,7 +18,7 @@ use switchyard_types::{Header, Height, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 
-use crate::line::TRICKLE_MAX;
+use crate::connection::TRICKLE_MAX;
 use crate::link::Link;
 use crate::setback::Setback;
 use crate::trail::{Last, Service, Trail};
@@ -28,8 +28,8 @@ use crate::{Bookmark, Client, Error, FinalBlock, now};
 /// A quiet stream may be an idle network, or a validator that is frozen or holds blocks back.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const REOPEN_PAUSE: Duration = Duration::from_millis(100);
-/// A line that is full brings bytes this often.
-const BUSY_LINE_GAP_MAX: Duration = Duration::from_millis(100);
+/// An uplink that is full brings bytes this often.
+const BUSY_UPLINK_GAP_MAX: Duration = Duration::from_millis(100);
 /// The wait for a block that is no older is the network's doing, and not its source's.
 const NEW_BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
 /// A run takes no further block once it has this many bytes. That is several seconds of a busy chain.
@@ -95,10 +95,10 @@ impl Source {
                 return Ok((FinalBlock::check(reply, height, link).await?, 0));
             }
             let mut message = pin!(blocks.message());
-            let (reply, is_busy) = match timeout(BUSY_LINE_GAP_MAX, &mut message).await {
+            let (reply, is_busy) = match timeout(BUSY_UPLINK_GAP_MAX, &mut message).await {
                 Ok(reply) => (reply, true),
                 Err(_) => {
-                    let is_busy = link.line.heard_since(asked_at).is_some();
+                    let is_busy = link.connection.heard_since(asked_at).is_some();
                     (message.await, is_busy)
                 }
             };
@@ -106,7 +106,7 @@ impl Source {
             let bytes = if is_busy { reply.block.len() + reply.finality.len() } else { 0 };
             Ok((FinalBlock::check(reply, height, link).await?, bytes))
         };
-        let received = client.await_on(&link.line, SILENCE_MAX, TRICKLE_MAX, next).await;
+        let received = client.await_on(&link.connection, SILENCE_MAX, TRICKLE_MAX, next).await;
         let waited = asked_at.elapsed();
         let cut_off = || Err(Setback::unreachable("its block did not arrive"));
         let received = received
@@ -174,13 +174,13 @@ impl Follower {
         self.trail.last_block().cloned()
     }
 
-    /// Fails if the block of `header`, which this follower has given, no longer stands. It takes a new proof, for a caller
+    /// Fails if the block of `header`, which this follower has given is no longer canonical. It takes a new proof, for a caller
     /// that has waited for something else since, and is about to act on that block.
     pub async fn confirm(&self, header: &Header) -> Result<(), Error> {
-        self.client.standing(None, || self.trail.require_kept(&self.client, header.height)).await
+        self.client.on_canonical_chain(None, || self.trail.require_kept(&self.client, header.height)).await
     }
 
-    /// The next block, and all that arrive during the round trip for a proof that they stand. Each comes with the bookmark
+    /// The next block, and all that arrive during the round trip for a proof that they are canonical. Each comes with the bookmark
     /// from which to resume after it.
     ///
     /// It waits as long as the network is proved idle, or is stalled by the word of too many validators for the rest to
@@ -195,7 +195,7 @@ impl Follower {
             // The call may have waited for hours, so its proof is asked for only now.
             let (asking, mut blocks) = (asking.again(), vec![first]);
             if let Some(source) = &mut source {
-                source.read_ahead(self.client.stands(asking)).await?;
+                source.read_ahead(self.client.is_canonical(asking)).await?;
             }
             while let Some(serving) = source.as_mut().filter(|source| !source.arrived.is_empty()) {
                 let height = Height(self.next_height.0 + blocks.len() as u64);
@@ -205,7 +205,7 @@ impl Follower {
                 }
             }
             // A block of the run may have begun an era, in which the proof so far does not count.
-            if !self.client.stands(asking).await? {
+            if !self.client.is_canonical(asking).await? {
                 continue;
             }
             let (mut trail, mut run) = (self.trail.clone(), Vec::with_capacity(blocks.len()));

@@ -1,6 +1,6 @@
 //! What a client with a short genesis must ask validators about the founding accounts.
 
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, Genesis, Height, ValidatorId};
 
 use crate::{Client, Error, FileError, Network, Proofs};
 

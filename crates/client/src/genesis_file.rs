@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::Deserialize;
 use switchyard_types::limits::VALIDATORS_MAX;
-use switchyard_types::*;
+use switchyard_types::{FormatVersion, GENESIS_VERSION, Genesis, UNCOVERED_GENESIS};
 
 use crate::file::{FileError, Placement, read_text, write_file};
 

@@ -9,7 +9,10 @@ use switchyard_api::{
     AccountsRequest, BlockReply, BlockRequest, Cause, HeightAtRequest, ReceiptReply, ReceiptRequest,
     checked_by_client, receipt_request,
 };
-use switchyard_types::*;
+use switchyard_types::{
+    AnyReceipt, Block, Digest, EpochNumber, Finality, Header, Height, Lookup, ProofError, Receipt, Scope,
+    Signers, Timestamp, ValidatorId, Verified, limits,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::confirmation::judge_receipts;
@@ -69,7 +72,7 @@ impl Client {
         self.refuse_institution("read whole blocks")?;
         let client = self.for_bulk();
         let ask = || client.read(None, |link| async move { block(&link, height).await });
-        self.standing(None, ask).await
+        self.on_canonical_chain(None, ask).await
     }
 
     /// Fails as [`Self::block`] does, unless some source serves that block, or an institution's rows of it.
@@ -89,7 +92,7 @@ impl Client {
         let prove = |link: Arc<Link>| async move {
             link.chain.prove_at(height, &link.offered_finality(height).await?, &link.api).await
         };
-        let sealed = self.standing(None, || self.read(None, prove)).await?;
+        let sealed = self.on_canonical_chain(None, || self.read(None, prove)).await?;
         Ok((sealed.header().clone(), Some(sealed.finality.clone())))
     }
 
@@ -155,7 +158,7 @@ impl Client {
         let client = self.for_bulk();
         let ask = |validator| receipt(client.link(validator).clone(), scope, lookup.clone());
         match self
-            .standing(plan.prefer, || client.race(plan, ask, judge_receipts(self.live_witnesses())))
+            .on_canonical_chain(plan.prefer, || client.race(plan, ask, judge_receipts(self.live_witnesses())))
             .await
         {
             Err(Error::Refused { cause: Cause::Malformed, detail })
@@ -193,7 +196,8 @@ impl Client {
             return Ok(newest.height);
         }
         let client = self.for_bulk();
-        let first = self.standing(None, || client.read(None, |link| first_from(link, time))).await?;
+        let first =
+            self.on_canonical_chain(None, || client.read(None, |link| first_from(link, time))).await?;
         Ok(Height(first.height.0 - 1))
     }
 }

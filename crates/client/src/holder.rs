@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
 use switchyard_api::{MemberAccountsReply, MemberAccountsRequest, READ_MEMBERSHIP_MAX};
-use switchyard_types::*;
+use switchyard_types::{ACCOUNTS_MAX, AccountId, Height, ValidatorId};
 
 use crate::accounts::REQUESTS_AT_ONCE;
 use crate::race::{Kind, Plan};
@@ -55,7 +55,7 @@ impl Client {
             let pages = Vec::from_iter((known..count).step_by(READ_MEMBERSHIP_MAX as usize).map(page));
             stream::iter(pages).buffered(REQUESTS_AT_ONCE).try_concat()
         };
-        let opened = if known < count { self.standing(None, opened).await? } else { Vec::new() };
+        let opened = if known < count { self.on_canonical_chain(None, opened).await? } else { Vec::new() };
         Ok(founding.chain(opened).collect())
     }
 

@@ -3,7 +3,10 @@
 //! The ledger ends a hold only once, so an answer needs no name. A rerun learns from the hold's record whether it repeats.
 
 use futures_util::TryFutureExt;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Height, HoldId, HoldKind, HoldLabels, HoldRecord, HoldState, Line, LineDetail,
+    LineRef, Operation, Outcome, Scope, Timestamp, Transfer, labels_id, limits,
+};
 
 use crate::witness::{Backing, unproved};
 use crate::{Answered, Cause, Client, Error, Holder, Job, Keys, Movement, Payment, ProvedLine, records};

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use switchyard_api::question::Call;
 use switchyard_api::{LineRequest, RowsOfBlock, RowsReply, RowsRequest, checked_by_client, line_reply};
-use switchyard_types::*;
+use switchyard_types::{
+    Finality, Header, Height, Institution, InstitutionId, InstitutionRow, LineReceipt, Receipt, RowsProof,
+    ValidatorId, encode,
+};
 
 use crate::link::Link;
 use crate::race::{Kind, Plan};
@@ -16,7 +19,7 @@ use crate::{Cause, Client, Confirmation, Error, Holder, Movement, ProvedLine};
 /// Consecutive blocks, each with all that it has for the institution. There is at least one.
 pub(crate) type RowsPage = Vec<(Header, Vec<InstitutionRow>)>;
 
-/// What reading an institution's rows takes of its open record. Only a loss can change it.
+/// What reading an institution's rows takes of its open record. Only a rollback can change it.
 #[derive(Clone, Copy)]
 pub(crate) struct Opened {
     pub id: InstitutionId,
@@ -65,7 +68,7 @@ impl Client {
     pub async fn own_record(&self) -> Result<(InstitutionId, Institution), Error> {
         let (bic, registry) =
             (self.network().institution.as_deref().unwrap_or_default(), self.registry().await?);
-        // A sponsor may be about to open it, or to repeat an opening that a loss has undone.
+        // A sponsor may be about to open it, or to repeat an opening that a rollback has undone.
         let unknown = || Error::Unavailable { detail: format!("no open record has the BIC {bic:?}") };
         let (id, record) = registry.named(bic).filter(|(_, its)| its.is_open()).ok_or_else(unknown)?;
         Ok((id, record.clone()))
@@ -104,11 +107,11 @@ impl Client {
         if height == Height(0) {
             return Ok((self.network().genesis.header(), Vec::new()));
         }
-        Ok(self.standing(None, || self.rows_page(None, height..=height)).await?.1.remove(0))
+        Ok(self.on_canonical_chain(None, || self.rows_page(None, height..=height)).await?.1.remove(0))
     }
 
     /// The first few of these blocks, of which the first must exist. It also says who has sent them, if one source has. The
-    /// caller must see to it that they stand.
+    /// caller must see to it that they are canonical.
     pub(crate) async fn rows_page(
         &self,
         prefer: Option<ValidatorId>,
@@ -153,7 +156,8 @@ impl Client {
             ((*span.start()).max(self.accounts_since().await?).max(Height(1)), *span.end());
         let asking = self.asking();
         while next <= last {
-            for (header, rows) in self.standing(None, || self.rows_page(None, next..=last)).await?.1 {
+            for (header, rows) in self.on_canonical_chain(None, || self.rows_page(None, next..=last)).await?.1
+            {
                 if self.has_news(asking) {
                     return Err(crate::movements::recovered());
                 }
@@ -192,7 +196,7 @@ impl Client {
                 proof => proof.map(Some),
             }
         };
-        self.standing(None, read).await
+        self.on_canonical_chain(None, read).await
     }
 }
 

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Account, Content, NetworkId, PublicKey, Scope, SecretKey, Submission, TestKey, TestNetwork,
+};
 
 use crate::{Client, Error, Proofs, Signer};
 

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use switchyard_api::question::Call;
 use switchyard_api::{AccountsRequest, Cause, LatestBlock, READ_PROOFS_MAX, checked_by_client};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, FreshnessProof, Header, Height, Nonce, Scope, ValidatorId};
 use tokio::time::Instant;
 
 use crate::accounts::{BULK_ACCOUNTS_MIN, check_proofs, claimed, require_seen};
+use crate::canonical::Proved;
 use crate::link::Link;
 use crate::race::Load;
 use crate::setback::{Setback, decode};
 use crate::sharing::Sharing;
-use crate::standing::Proved;
 use crate::{Accounts, Client, Error, Proofs};
 
 #[derive(Default)]
@@ -258,7 +258,7 @@ impl Challenge {
             return Err(Setback::older_than_seen(header.height, floor));
         }
         let era = link.chain.check_in_era(epoch, |epochs| proof.check_latest(&nonce, &header, epochs))?;
-        client.shared.standing.note(Proved::new(asked_at, era, link.validator));
+        client.shared.canonical.note(Proved::new(asked_at, era, link.validator));
         Ok(header)
     }
 }

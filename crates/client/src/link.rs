@@ -7,7 +7,7 @@ use tokio::sync::Semaphore;
 
 use crate::chain::Chain;
 use crate::channel::Api;
-use crate::line::Line;
+use crate::connection::Connection;
 use crate::observers::Route;
 use crate::word::Introduction;
 
@@ -22,7 +22,7 @@ pub(crate) struct Link {
     /// It leads to an address in the folder that the followed chain has retired or replaced. Only a [look](crate::look) uses it.
     pub is_displaced: bool,
     pub api: Api,
-    pub line: Arc<Line>,
+    pub connection: Arc<Connection>,
     pub chain: Arc<Chain>,
     pub route: Route,
     pub introduction: Introduction,
@@ -33,12 +33,12 @@ pub(crate) struct Link {
 impl Link {
     pub fn new(
         validator: ValidatorId,
-        (api, line): (Api, Arc<Line>),
+        (api, connection): (Api, Arc<Connection>),
         chain: Arc<Chain>,
         route: Route,
     ) -> Self {
         let (introduction, disputes) = (Introduction::default(), Semaphore::new(DISPUTES_MAX));
-        Self { validator, is_displaced: false, api, line, chain, route, introduction, disputes }
+        Self { validator, is_displaced: false, api, connection, chain, route, introduction, disputes }
     }
 
     pub fn id(&self) -> LinkId {

@@ -70,7 +70,7 @@ impl Links {
             true => {
                 chain.directory.addresses(member)[0] != listed
                     || chain.directory.contact(member).api_certificates.is_some()
-                        && !self.get(member).line.is_open()
+                        && !self.get(member).connection.is_open()
             }
             false => !chain.has_left_before_checkpoint(member),
         };

@@ -212,7 +212,7 @@ impl Survey {
         let Unheard { silent, mute } = &*self.looks.unheard.lock();
         let may_be_paused = |link: &&Arc<Link>| {
             link.require_validator().is_ok()
-                && (link.line.accepted_at() > last || self.was_idle && link.line.is_open())
+                && (link.connection.accepted_at() > last || self.was_idle && link.connection.is_open())
                 && !mute.contains(&link.id())
         };
         if self.needed > 0 && self.waiting.iter().filter(may_be_paused).count() > self.faulty_max {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use switchyard_api::RosterRequest;
-use switchyard_types::*;
+use switchyard_types::{Committee, Height, Roster, ValidatorId, limits};
 
 use crate::latest::Challenge;
 use crate::link::Link;

@@ -11,15 +11,15 @@ use switchyard_api::question::Call;
 use switchyard_api::{
     Movements, MovementsDigest, MovementsRequest, Span, checked_by_client, movements_request,
 };
-use switchyard_types::*;
+use switchyard_types::{Block, Height, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep};
 use tonic::Streaming;
 
-use crate::line::TRICKLE_MAX;
+use crate::canonical::Asking;
+use crate::connection::TRICKLE_MAX;
 use crate::link::Link;
 use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
-use crate::standing::Asking;
 use crate::turn::Turn;
 use crate::witness::Words;
 use crate::{Cause, Client, Confirmation, Error, Holder, Movement};
@@ -167,11 +167,11 @@ impl Client {
             None => self.for_bulk().read(draw(), |link| open(link, holder, first, last)).await?,
         };
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
-        let (line, last) = (source.link.line.clone(), source.last);
+        let (connection, last) = (source.link.connection.clone(), source.last);
         let (mut is_sound, mut is_unusable, mut is_refused) = (true, false, false);
         while next <= last && transfers < PAGE_TRANSFERS_MAX && began.elapsed() < PAGE_TIME_MAX {
             let received =
-                self.await_on(&line, SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await;
+                self.await_on(&connection, SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await;
             let Some(Ok((height, proved))) = received else {
                 is_sound = false;
                 is_refused = matches!(received, Some(Err(Setback::Hearsay { .. })));
@@ -220,7 +220,7 @@ impl Client {
         if (self.is_observer(validator) || !has_turn) && next <= last && transfers < PAGE_TRANSFERS_MAX {
             failed.lock().insert(validator);
         }
-        // On a slow line, more is on its way already, and another validator would have to send it again.
+        // On a slow uplink, more is on its way already, and another validator would have to send it again.
         let goes_on = is_sound && next <= last && transfers > 0 && has_turn;
         Ok(Page { validator, first, last: Height(next.0 - 1), entries, rest: goes_on.then_some(source) })
     }
@@ -236,9 +236,9 @@ impl Client {
     ) -> Result<Page, Error> {
         let mut digest = MovementsDigest::default();
         page.entries.iter().for_each(|one| digest.add(one.height().0, one.index()));
-        let (agreed, stands) = loop {
+        let (agreed, is_canonical) = loop {
             let (words, agreed) = (self.asking(), self.agreed_digest(request(holder, page.first, page.last)));
-            let checked = try_join(agreed, self.stands(asking.again()).map(Ok)).await?;
+            let checked = try_join(agreed, self.is_canonical(asking.again()).map(Ok)).await?;
             if !self.has_lapsed_words(words) {
                 break checked;
             }
@@ -252,7 +252,7 @@ impl Client {
                 Error::Unavailable { detail }
             });
         }
-        stands.map(|_| page)
+        is_canonical.map(|_| page)
     }
 
     async fn agreed_digest(&self, request: MovementsRequest) -> Result<MovementsDigest, Error> {

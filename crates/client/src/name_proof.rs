@@ -3,7 +3,10 @@
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use switchyard_api::{Cause, NameQuery};
-use switchyard_types::*;
+use switchyard_types::{
+    Content, Cut, FirstResult, Header, IncludedCut, Lookup, Name, NameState, Offset, OldPart, Scope,
+    contents_mark, job_mark,
+};
 
 use crate::names::leads_to;
 use crate::witness::unproved;

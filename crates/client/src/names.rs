@@ -10,7 +10,10 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
 use switchyard_api::{CARRIED_REPLY_BYTES, Cause, NameQuery, NamesReply, NamesRequest, name_query};
-use switchyard_types::*;
+use switchyard_types::{
+    Content, Cut, FirstResult, FirstUse, IncludedCut, JobProgress, Name, NameState, Note, Offset, Scope,
+    ValidatorId, job_mark, limits,
+};
 
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
@@ -266,6 +269,8 @@ async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<Vec<NameState>, S
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{AccountId, Height, Outcome, SubmissionId, Timestamp};
+
     use super::*;
 
     /// The answer of a validator at which each of a job's first lines, with these outcomes, has a cut of its own.

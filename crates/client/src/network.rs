@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Committee, EpochChain, Genesis, ValidatorId, full_bic, limits};
 
 use crate::checkpoint::read_checkpoint;
 use crate::file::{FileError, Placement, read_text, write_file};
@@ -188,6 +188,8 @@ fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{FaultModel, TestNetwork, Timestamp};
+
     use super::*;
 
     fn saved() -> (tempfile::TempDir, Network) {

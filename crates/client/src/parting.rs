@@ -1,9 +1,9 @@
-//! The last block that a follower's chain is known to share with the one that stands.
+//! The last block that a follower's chain is known to share with the canonical one.
 //!
 //! The two differ at the first recovery that one of them lacks. They may differ below it too, since a recovery of either may
 //! have built on blocks that were only sealed, and the other may have their rivals.
 
-use switchyard_types::*;
+use switchyard_types::{CanonicalBlock, Digest, EpochChain, Header, Height, SealedBlocks};
 
 use crate::bookmark::Base;
 use crate::{Bookmark, Client, Error};
@@ -12,7 +12,7 @@ pub(crate) struct Parting<'a> {
     client: &'a Client,
     epochs: EpochChain,
     last: Option<&'a Bookmark>,
-    /// The recoveries of both chains, and those that only the standing one has.
+    /// The recoveries of both chains, and those that only the canonical one has.
     shared: &'a [Header],
     missed: &'a [Header],
     /// One of the chains has a recovery here that the other lacks.
@@ -23,10 +23,10 @@ impl<'a> Parting<'a> {
     pub fn new(
         client: &'a Client,
         last: Option<&'a Bookmark>,
-        standing: &'a [Header],
+        canonical: &'a [Header],
         height: Height,
     ) -> Self {
-        let (shared, missed) = standing.split_at(standing.partition_point(|its| its.height < height));
+        let (shared, missed) = canonical.split_at(canonical.partition_point(|its| its.height < height));
         Self { client, epochs: client.epochs(), last, shared, missed, height }
     }
 
@@ -35,13 +35,13 @@ impl<'a> Parting<'a> {
         let mut most = Height(self.height.0 - 1);
         if height < self.height {
             let Some(last) = self.last else { return Ok(None) };
-            if self.stands(last.block, height).await? {
+            if self.is_canonical(last.block, height).await? {
                 return Ok(None);
             }
-            // A bookmark of 0.8.0 does not show that only a superseded loss had made its block final.
+            // A bookmark of 0.8.0 does not show that only a superseded rollback had made its block final.
             let supersedes = |its: &Header| {
-                let loss = its.next_epoch.as_ref().and_then(|next| next.recovery()?.loss);
-                loss.is_some_and(|loss| !loss.supersedes.is_empty())
+                let rollback = its.next_epoch.as_ref().and_then(|next| next.recovery()?.rollback);
+                rollback.is_some_and(|rollback| !rollback.supersedes.is_empty())
             };
             if self.own_bases().next().is_none() && self.missed.iter().any(supersedes) {
                 most = self.floor();
@@ -67,21 +67,21 @@ impl<'a> Parting<'a> {
     }
 
     async fn block_at(&self, height: Height) -> Result<Digest, Error> {
-        match (self.epochs.standing_at(height), self.shared.last()) {
-            (StandingBlock::Only(hash), _) => Ok(hash),
+        match (self.epochs.canonical_at(height), self.shared.last()) {
+            (CanonicalBlock::Only(hash), _) => Ok(hash),
             (_, Some(shared)) if shared.height == height => Ok(shared.hash()),
             _ if height == Height(0) => Ok(self.client.network().genesis.header().hash()),
             _ => Ok(self.client.header(height).await?.0.hash()),
         }
     }
 
-    /// Whether `last`, which lies below the parting, is the standing block at `height` or the one before.
-    async fn stands(&self, last: Digest, height: Height) -> Result<bool, Error> {
-        let known = [height, Height(height.0.saturating_sub(1))].map(|its| self.epochs.standing_at(its));
-        if known.contains(&StandingBlock::Only(last)) {
+    /// Whether `last`, which lies below the parting, is the canonical block at `height` or the one before.
+    async fn is_canonical(&self, last: Digest, height: Height) -> Result<bool, Error> {
+        let known = [height, Height(height.0.saturating_sub(1))].map(|its| self.epochs.canonical_at(its));
+        if known.contains(&CanonicalBlock::Only(last)) {
             return Ok(true);
         }
-        if known.iter().all(|its| matches!(its, StandingBlock::Only(_))) {
+        if known.iter().all(|its| matches!(its, CanonicalBlock::Only(_))) {
             return Ok(false);
         }
         match self.client.header(height).await {
@@ -97,7 +97,7 @@ impl<'a> Parting<'a> {
         }
     }
 
-    /// The last certified block below the missed losses, if they say which that is.
+    /// The last certified block below the missed rollbacks, if they say which that is.
     fn certified(&self) -> Option<Height> {
         let first = self.missed.first()?.height;
         let certified = self.missed.iter().filter_map(Header::sealed_blocks).map(|its| its.certified);

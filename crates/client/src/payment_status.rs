@@ -17,7 +17,10 @@ use switchyard_api::question::Call;
 use switchyard_api::{
     Cause, Finding, OutcomesDigest, OutcomesReply, OutcomesRequest, READ_OUTCOMES_MAX, checked_by_client,
 };
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Entry, Finality, Height, Inclusion, Lookup, Outcome, ProofError, Scope, SubmissionId,
+    Timestamp, ValidatorId, Verified, encode, limits,
+};
 
 use crate::grouping::fill_in;
 use crate::link::Link;
@@ -252,7 +255,7 @@ async fn request_proofs(client: Client, queries: Vec<Query>) -> Result<Found, Er
     let (client, prefer, queries) = prepare(&client, queries);
     let load = Load { items: queries.len(), takes_word: false };
     let read = || client.read_many(prefer, load, |link| ask_for_proofs(link, queries.clone()));
-    let statuses = client.standing(prefer, read).await?;
+    let statuses = client.on_canonical_chain(prefer, read).await?;
     Ok(Found { queries, statuses })
 }
 
@@ -283,18 +286,18 @@ async fn request_witnesses(client: Client, queries: Vec<Query>) -> Result<Found,
         };
         client.race(Plan { kind: Kind::Read, prefer, width }, ask, judge)
     };
-    let statuses = client.standing(prefer, race).await?;
+    let statuses = client.on_canonical_chain(prefer, race).await?;
     Ok(Found { queries, statuses })
 }
 
-/// What the `stand_in` finds final, if the witnesses have those very outcomes at those places.
+/// What the `failover` finds final, if the witnesses have those very outcomes at those places.
 async fn ask_witnesses(
     client: &Client,
-    stand_in: &Link,
+    failover: &Link,
     queries: &[Query],
 ) -> Result<Option<Statuses>, Setback> {
     let request = checked_by_client(request_for(queries, false, false));
-    let reply = stand_in.api.clone().get_outcomes(request).await?.into_inner();
+    let reply = failover.api.clone().get_outcomes(request).await?.into_inner();
     let findings = findings(queries, &reply)?;
     let if_final = |finding| Ok(claimed(finding)?.filter(|status| *status != PaymentStatus::Pending));
     let statuses: Statuses = findings.iter().map(if_final).collect::<Result<_, Setback>>()?;
@@ -316,7 +319,7 @@ async fn ask_witnesses(
         return Ok(Some(statuses));
     }
     let word = |reply: OutcomesReply| Some(reply.digest).filter(|digest| !digest.is_empty());
-    match client.agreed_word(stand_in.validator, Call::GetOutcomes(request), word).await {
+    match client.agreed_word(failover.validator, Call::GetOutcomes(request), word).await {
         Some(agreed) if agreed != digest.finish() => Err(Setback::unreachable("the witnesses contradict it")),
         agreed => Ok(agreed.map(|_| statuses)),
     }

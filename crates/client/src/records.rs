@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use switchyard_api::question::Call;
 use switchyard_api::{HoldsReply, HoldsRequest, OpenHoldsRequest};
-use switchyard_types::*;
+use switchyard_types::{
+    Deal, Digest, Entry, Finality, Height, HoldLabels, HoldProof, HoldRecord, Inclusion, InstitutionRow,
+    LabelTail, LineRef, Outcome, Timestamp, ValidatorId, encode, labels_id, limits,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::latest::Challenge;
@@ -223,7 +226,7 @@ impl Client {
             Ok(Some(ProvedLine { receipt, position: position as u32 }))
         };
         let client = self.for_bulk();
-        self.standing(None, || client.read(None, find)).await
+        self.on_canonical_chain(None, || client.read(None, find)).await
     }
 
     /// A clone for a line that a call can do without.

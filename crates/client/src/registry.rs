@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use switchyard_api::{Cause, RosterRequest};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, AccountOrder, Action, Header, Height, LineRef, Operation, Outcome, ProofError, Registry,
+    RegistryMark, RegistryOrder, Restriction, Target, Transfer, ValidatorId,
+};
 
 use crate::latest::Challenge;
 use crate::link::Link;
@@ -131,7 +134,7 @@ async fn ask(
     let request = RosterRequest { nonce: challenge.nonce(), registry: true, known_pages };
     let reply = link.api.clone().get_roster(request).await?.into_inner();
     let header = challenge.check(&client, &link, &reply.block.unwrap_or_default(), floor).await?;
-    // A loss can keep an overseer in the block that ends version 1 or 2, whose header has no room for it.
+    // A rollback can keep an overseer in the block that ends version 1 or 2, whose header has no room for it.
     if header.generation.is_none() && !reply.pages.is_empty() {
         return Err(Setback::refused(Cause::Behind, "only its next block proves the registry"));
     }

@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use switchyard_types::*;
+use switchyard_types::{Epoch, EpochChain, EpochNumber, Generation, Handoff};
 
 use crate::Error;
 use crate::chain::{Chain, decision_in, handoffs_after};

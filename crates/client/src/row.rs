@@ -1,6 +1,9 @@
 //! Lines in final blocks, and the rows that they make in a holder's statement or feed.
 
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Digest, EffectKind, Entry, FormatVersion, Header, Height, InstitutionRow, Line, LineEffect,
+    LineRef, Outcome, SubmissionId, Timestamp, is_claim,
+};
 
 /// One line in a final block. Not every line that succeeds is a payment, so take what it moved from [`Self::rows`].
 #[derive(Clone, Copy, Debug)]

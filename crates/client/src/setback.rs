@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use switchyard_api::{Cause, NO_QUORUM_FOR_LATEST, NO_QUORUM_FOR_STANDING, Refusal};
+use switchyard_api::{Cause, NO_QUORUM_FOR_CANONICAL_CHAIN, NO_QUORUM_FOR_LATEST, Refusal};
 use switchyard_types::{Height, NewerFormat, ProofError};
 
 use crate::race::is_final;
@@ -71,7 +71,7 @@ impl Setback {
 
     pub fn lacks_quorum(&self) -> bool {
         matches!(self, Self::Refused { cause: Cause::Behind, detail }
-            if [NO_QUORUM_FOR_LATEST, NO_QUORUM_FOR_STANDING].contains(&detail.as_str()))
+            if [NO_QUORUM_FOR_LATEST, NO_QUORUM_FOR_CANONICAL_CHAIN].contains(&detail.as_str()))
     }
 
     pub fn cause(&self) -> Option<Cause> {

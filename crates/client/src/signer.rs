@@ -11,7 +11,9 @@ use std::path::Path;
 
 use borsh::BorshSerialize;
 use switchyard_crypto::Context;
-use switchyard_types::*;
+use switchyard_types::{
+    Approvable, Content, Generation, NetworkId, PublicKey, Scope, SecretKey, Signature, Submission, encode,
+};
 
 use crate::device::DeviceKey;
 use crate::key_file::KeySource;

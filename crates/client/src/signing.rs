@@ -5,7 +5,10 @@ use std::time::{Duration, Instant};
 
 use switchyard_api::Cause;
 use switchyard_types::limits::ID_LATE_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    Action, After, Content, Generation, Height, Name, SecretKey, Submission, SubmissionError, SubmissionId,
+    Terms, Timestamp,
+};
 
 use crate::link::Link;
 use crate::{Client, Confirmation, Error, Keys, Options, now};

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use futures_util::future::try_join;
-use switchyard_types::*;
+use switchyard_types::{
+    ACCOUNTS_MAX, Account, AccountId, Block, CurrencyId, EffectKind, FormatVersion, Generation, Header,
+    Height, LineEffect, Posting, SubmissionError, Timestamp,
+};
 
+use crate::canonical::Asking;
 use crate::movements::{Pages, recovered};
-use crate::standing::Asking;
 use crate::{Cause, Client, Error, Feed, Holder, Proofs, Row, now};
 
 /// After a page that too few hold, so many blocks are read whole before a page is tried again.

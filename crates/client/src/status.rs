@@ -10,7 +10,9 @@ use serde::Deserialize;
 use switchyard_api::question::Call;
 use switchyard_api::{Cause, REQUEST_BYTES_MAX, RecoverRequest, Refusal, StatusReply, StatusRequest};
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    Approved, Decision, Equivocation, Handoff, Height, NetworkId, Signature, Timestamp, ValidatorId, encode,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::link::Link;

@@ -1,17 +1,19 @@
-//! The suspension of every member's accounts after an accepted loss, and its end.
+//! The suspension of every member's accounts after an accepted rollback, and its end.
 
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, Action, LineRef, MemberOrder, Outcome, ValidatorId, ValidatorSet,
+};
 
 use crate::{Client, Confirmation, Error, Keys, Proofs};
 
 pub(crate) fn suspension_text(account: AccountId, keeper: ValidatorId) -> String {
     format!(
-        "account {account} has been suspended since a loss, until member {keeper} runs `switchyard member resume`"
+        "account {account} has been suspended since a rollback, until member {keeper} runs `switchyard member resume`"
     )
 }
 
 impl Client {
-    /// The members that have yet to resume after an accepted loss, as keepers of accounts or as the overseer.
+    /// The members that have yet to resume after an accepted rollback, as keepers of accounts or as the overseer.
     pub async fn suspended_members(&self) -> Result<ValidatorSet, Error> {
         let latest = self.latest_header().await?;
         let keepers = match latest.suspended() {
@@ -48,18 +50,19 @@ impl Client {
         match self.suspended_among(&Vec::from_iter(line.needs_resumed())).await.as_deref() {
             Ok(&[(account, keeper), ..]) => suspension_text(account, keeper),
             Ok([]) if line.changes_supply() => {
-                "issuers have been suspended since a loss, until a quorum of the members has resumed".into()
+                "issuers have been suspended since a rollback, until a quorum of the members has resumed"
+                    .into()
             }
-            Ok([]) => "the currency has been paused since a loss, until its issuer resumes it".into(),
+            Ok([]) => "the currency has been paused since a rollback, until its issuer resumes it".into(),
             Err(_) => {
-                "since a loss, it waits for an account's member or its currency's issuer to resume".into()
+                "since a rollback, it waits for an account's member or its currency's issuer to resume".into()
             }
         }
     }
 
-    /// Lets the accounts of `member` act again after an accepted loss. None if they are not suspended.
+    /// Lets the accounts of `member` act again after an accepted rollback. None if they are not suspended.
     ///
-    /// The order is never signed anew, so it cannot end the suspension of a later loss, which the member has not looked into.
+    /// The order is never signed anew, so it cannot end the suspension of a later rollback, which the member has not looked into.
     pub async fn resume_member(
         &self,
         operator: &dyn Keys,

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Approvable, Approved, Committee, Epoch, EpochChain, Header, Height, MemberOrder,
+    MembershipMotion, Motion, Signers, Switch, TestKey, ValidatorId, ValidatorSet,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::trail::Last;

@@ -1,11 +1,11 @@
-//! Whether the blocks that a follower has read still stand. A recovery may give blocks up, and their heights
+//! Whether the blocks that a follower has read are still canonical. A recovery may give blocks up, and their heights
 //! are then used again, so a height alone does not say which block was read.
 
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use switchyard_types::*;
+use switchyard_types::{Digest, Finality, Header, Height, ValidatorId};
 use tokio::time::{Instant, timeout};
 
 use crate::bookmark::Landmark;
@@ -119,7 +119,7 @@ impl Trail {
         if is_in_doubt || service.failing_since.is_some() || service.served_at.elapsed() > client.timeout / 4
         {
             let asked_at = Instant::now();
-            match self.require_standing(client, next).await {
+            match self.require_canonical(client, next).await {
                 Ok(()) => *service = Service::as_of_now(),
                 Err(error @ Error::GivenUp { .. }) => return Err(error),
                 Err(error) => {
@@ -130,8 +130,8 @@ impl Trail {
         Ok(())
     }
 
-    /// Fails unless a new proof shows that what was read before block `next` stands. That block need not exist.
-    pub async fn require_standing(&mut self, client: &Client, next: Height) -> Result<(), Error> {
+    /// Fails unless a new proof shows that what was read before block `next` is canonical. That block need not exist.
+    pub async fn require_canonical(&mut self, client: &Client, next: Height) -> Result<(), Error> {
         let client = &Client { is_bulk: false, ..client.clone() };
         loop {
             let (asking, newest) = (client.asking(), client.latest_header().await?);
@@ -165,22 +165,22 @@ impl Trail {
         self.last_block().map_or(&[], |last| &last.recoveries)
     }
 
-    /// The first height at which the chain that was read and the one with the `standing` recoveries differ, if the
+    /// The first height at which the chain that was read and the one with the `canonical` recoveries differ, if the
     /// reading came that far. One of them has a recovery there that the other lacks.
-    fn parting(&self, standing: &[Header]) -> Option<Height> {
+    fn parting(&self, canonical: &[Header]) -> Option<Height> {
         let passed = self.passed();
-        let shared = passed.iter().zip(standing).take_while(|(own, its)| **own == Landmark::of(its)).count();
-        let (own, its) = (passed.get(shared), standing.get(shared));
+        let shared = passed.iter().zip(canonical).take_while(|(own, its)| **own == Landmark::of(its)).count();
+        let (own, its) = (passed.get(shared), canonical.get(shared));
         own.map(|own| own.height).into_iter().chain(its.map(|its| its.height)).min()
     }
 
     /// Fails if the chains part at `height` or before.
     pub async fn require_kept(&self, client: &Client, height: Height) -> Result<(), Error> {
-        let standing = client.shared.chain.recoveries();
-        let Some(parting) = self.parting(&standing) else { return Ok(()) };
-        let parted = Parting::new(client, self.last_block(), &standing, parting);
+        let canonical = client.shared.chain.recoveries();
+        let Some(parting) = self.parting(&canonical) else { return Ok(()) };
+        let parted = Parting::new(client, self.last_block(), &canonical, parting);
         let Some((kept_height, block)) = parted.kept_below(height).await? else { return Ok(()) };
-        let kept_block = Bookmark::new(kept_height, block, &standing);
+        let kept_block = Bookmark::new(kept_height, block, &canonical);
         Err(Error::GivenUp { kept_height, kept_block, is_certain: self.last_block().is_some() })
     }
 }
@@ -239,7 +239,7 @@ impl Client {
             let (header, _) = self.header(height).await?;
             bookmark_of(self, &header, header.hash()).await
         };
-        self.standing(None, ask).await
+        self.on_canonical_chain(None, ask).await
     }
 }
 

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use crate::line::TRICKLE_MAX;
+use crate::connection::TRICKLE_MAX;
 
-/// A turn ends once a stream has kept its reader waiting this long, beyond what a slow line would explain. It ends
+/// A turn ends once a stream has kept its reader waiting this long, beyond what a slow uplink would explain. It ends
 /// after [`TRICKLE_MAX`] in any case.
 const IDLING_MAX: Duration = Duration::from_secs(2);
 const GROWTH: u32 = 4;
-const SLOW_LINE_BYTES_PER_SECOND: f64 = 16_000.0;
+const SLOW_UPLINK_BYTES_PER_SECOND: f64 = 16_000.0;
 
 #[derive(Default)]
 pub(crate) struct Turn {
@@ -17,7 +17,7 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
-    /// The more sources have `failed` before this one, the likelier it is that the reader's own line is slow. Each change
+    /// The more sources have `failed` before this one, the likelier it is that the reader's own uplink is slow. Each change
     /// of source wastes the bytes in flight, so their turns grow.
     pub fn goes_on(&self, failed: usize) -> bool {
         let idling_max = IDLING_MAX.saturating_mul(GROWTH.saturating_pow(failed as u32));
@@ -25,7 +25,7 @@ impl Turn {
     }
 
     pub fn count_wait(&mut self, waited: Duration, bytes: usize) {
-        let explained = Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_SECOND);
+        let explained = Duration::from_secs_f64(bytes as f64 / SLOW_UPLINK_BYTES_PER_SECOND);
         self.waited += waited;
         self.idled += waited.saturating_sub(explained);
     }
@@ -36,7 +36,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_line_on_which_every_source_is_slow_soon_has_whole_turns() {
+    fn an_uplink_on_which_every_source_is_slow_soon_has_whole_turns() {
         let seconds_after = |failed| {
             let mut turn = Turn::default();
             (1..).find(|_| {

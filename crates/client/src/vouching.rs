@@ -1,7 +1,7 @@
 //! Witnesses in place of proofs, for a flood of reads that has left the validator whose word the caller takes.
 //!
 //! A balance or a status has a few bytes, and its proof several hundred. So a long list costs far less from all the witnesses
-//! needed than from one stand-in with proofs, and no one validator's line has to carry it.
+//! needed than from one failover validator with proofs, and no one validator's uplink has to carry it.
 
 use prost::Message;
 use switchyard_api::question::Call;
@@ -19,14 +19,14 @@ const ITEMS_MIN: usize = 128;
 const WITNESSES_PER_SPARE: usize = 4;
 
 impl Client {
-    /// Whether witnesses should vouch for so many `items`, for which a `stand_in` has been asked. This client must have reached
+    /// Whether witnesses should vouch for so many `items`, for which a `failover` has been asked. This client must have reached
     /// enough of them by itself.
-    pub(crate) fn prefers_witnesses(&self, stand_in: &Link, items: usize) -> bool {
+    pub(crate) fn prefers_witnesses(&self, failover: &Link, items: usize) -> bool {
         let (committee, distances) = (self.committee(), &self.health(Kind::Read).distances);
         items >= ITEMS_MIN
             && self.only.is_none()
             && !self.is_institution()
-            && matches!(stand_in.route, Route::Validator(_))
+            && matches!(failover.route, Route::Validator(_))
             && committee.validators().filter_map(|one| distances.to(one)).count() > 2 * committee.liars_max()
     }
 
@@ -37,7 +37,7 @@ impl Client {
         T: Clone + PartialEq + Send + 'static,
     >(
         &self,
-        stand_in: ValidatorId,
+        failover: ValidatorId,
         call: Call,
         word: impl Fn(Reply) -> Option<T> + Clone + Send + 'static,
     ) -> Option<T> {
@@ -57,6 +57,6 @@ impl Client {
             verdict
         };
         let width = self.witnesses() + self.witnesses() / WITNESSES_PER_SPARE;
-        client.race(Plan { kind: Kind::Read, prefer: Some(stand_in), width }, ask, judge).await.ok()?
+        client.race(Plan { kind: Kind::Read, prefer: Some(failover), width }, ask, judge).await.ok()?
     }
 }

@@ -108,7 +108,7 @@ pub(crate) fn answer_in<Reply: Message + Default>(testimony: Testimony) -> Resul
 
 impl Link {
     /// The reply to `call`, or its refusal, as this link's validator signs it in the newest generation that the client knows.
-    /// The caller must see to it that this generation [stands](crate::standing).
+    /// The caller must see to it that this generation is [canonical](crate::canonical).
     pub async fn witness<Reply: Message + Default>(&self, call: Call) -> Result<Reply, Setback> {
         let testimony = self.testimony(call).await?;
         self.require_generation_of(&testimony).await?;
@@ -197,7 +197,7 @@ impl Link {
         };
         let is_itself = claimed == u32::from(self.validator.0);
         if !is_itself && matches!(self.route, Route::Validator(_)) {
-            self.line.hang_up();
+            self.connection.hang_up();
         }
         is_itself.then_some(()).ok_or_else(mistaken)
     }

@@ -25,10 +25,10 @@ impl Link {
     /// Every answer that is taken without a proof must pass this afterwards. It asks once on each connection.
     pub async fn require_network(&self, network: &NetworkId) -> Result<(), Setback> {
         let mut confirmed = self.introduction.connection.lock().await;
-        let connection = Some(self.line.accepted_at());
+        let connection = Some(self.connection.accepted_at());
         if *confirmed != connection {
             if self.api.clone().get_status(StatusRequest {}).await?.get_ref().network != network.0[..] {
-                self.line.hang_up();
+                self.connection.hang_up();
                 return Err(Setback::unreachable("its address leads to another network"));
             }
             *confirmed = connection;

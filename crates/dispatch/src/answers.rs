@@ -39,6 +39,7 @@ impl<T, A> Dispatcher<T, A> {
     ) {
         let peer = self.peer(validator);
         peer.heard_at = Some(now);
+        peer.receiving_at = signs.is_receiving.then_some(now).or(peer.receiving_at);
         peer.stream.hear(now, signs);
         let (mut newest_receipt, mut has_refused) = (None, false);
         for answer in answers {
@@ -55,7 +56,7 @@ impl<T, A> Dispatcher<T, A> {
             self.patience.record(now, wait);
             self.peer(validator).record_wait(wait);
         }
-        if signs.is_draining || signs.is_slow && self.near_stand_ins(validator).next().is_some() {
+        if signs.is_draining || signs.is_slow && self.near_failovers(validator).next().is_some() {
             self.peer(validator).record_probe(false);
             if self.peer(validator).suspect(now, !signs.is_draining) {
                 self.steer_all(now, None);
@@ -83,8 +84,8 @@ impl<T, A> Dispatcher<T, A> {
         match slot.purpose {
             Purpose::Own => {}
             Purpose::Test(late) => self.take_evidence(now, late, validator, slot.id),
-            // The stand-in must show its own wait for the submission.
-            Purpose::Review(home) => return self.review_stand_in(now, home, validator, wait),
+            // The failover validator must show its own wait for the submission.
+            Purpose::Review(home) => return self.review_failover(now, home, validator, wait),
             Purpose::Probe => return,
         }
         self.end(slot.id, End::Answer(validator, detail));

@@ -1,6 +1,6 @@
 //! Which validator takes over all the submissions of another, and when they return.
 //!
-//! A busy member's submissions must stay together. One validator makes large batches of them, which it deals out itself. Many
+//! A busy member's submissions must stay together. One validator makes large batches of them, which it disperses itself. Many
 //! would each make small ones, which the leader has to carry, and the client would check every block's proof once for each.
 
 use std::time::Duration;
@@ -16,12 +16,12 @@ use crate::{Dispatcher, Id};
 
 /// Validators are equally good if their waits differ by less than this, or their round trips by less than half of it.
 const EQUAL_WAITS: Duration = Duration::from_millis(30);
-/// A stand-in begins with a backlog, so it is replaced for its waits only after this time.
+/// A failover validator begins with a backlog, so it is replaced for its waits only after this time.
 const TERM_MIN: Duration = Duration::from_secs(2);
 const REVIEWS_LOST_MAX: u32 = 2;
-/// The first stand-ins are the next by number among the best, so that all of a member's clients choose the same. Any later one
+/// The first failover validators are the next by number among the best, so that all of a member's clients choose the same. Any later one
 /// is drawn by chance, or liars could line up behind each other.
-const STAND_INS_BY_NUMBER: u32 = 3;
+const FAILOVERS_BY_NUMBER: u32 = 3;
 /// Fewer open submissions are no load on a validator, and its lag is not worth the calls that would show it.
 const LOAD_SUBMISSIONS_MIN: usize = 16;
 /// A lag shows sooner than this, so longer waits have had another cause, such as a stall.
@@ -82,10 +82,12 @@ impl<T, A> Dispatcher<T, A> {
         self.committee.has(validator) && self.peers.get(&validator).is_none_or(|peer| !peer.is_suspected)
     }
 
-    /// The routes that need a stand-in take the `heir`, if there is one.
-    pub(crate) fn steer_all(&mut self, now: Duration, heir: Option<ValidatorId>) {
+    /// The routes that need a failover validator take the `next_target`, if there is one.
+    pub(crate) fn steer_all(&mut self, now: Duration, next_target: Option<ValidatorId>) {
         self.peers.values_mut().for_each(|peer| peer.forget_old_suspicion(now));
-        Vec::from_iter(self.routes.keys().copied()).into_iter().for_each(|key| self.steer(now, key, heir));
+        Vec::from_iter(self.routes.keys().copied())
+            .into_iter()
+            .for_each(|key| self.steer(now, key, next_target));
         self.wake_targets(now);
     }
 
@@ -94,14 +96,14 @@ impl<T, A> Dispatcher<T, A> {
         ValidatorSet::from_iter(awaited.map(|route| route.target)).iter().for_each(|one| self.wake(now, one));
     }
 
-    pub(crate) fn steer(&mut self, now: Duration, key: RouteKey, heir: Option<ValidatorId>) {
+    pub(crate) fn steer(&mut self, now: Duration, key: RouteKey, next_target: Option<ValidatorId>) {
         let (home, route) = (key.home, &self.routes[&key]);
-        let (present, stand_ins) = (route.target, route.stand_ins);
-        let mut known = [Some(home), Some(present), heir].into_iter().flatten();
+        let (present, failovers) = (route.target, route.failovers);
+        let mut known = [Some(home), Some(present), next_target].into_iter().flatten();
         let target = match known.find(|one| key.is_bound || self.is_sound(*one)) {
             Some(known) => known,
             None => {
-                let after = (stand_ins < STAND_INS_BY_NUMBER).then_some(home);
+                let after = (failovers < FAILOVERS_BY_NUMBER).then_some(home);
                 let best = self.best(now, after, &ValidatorSet::default());
                 best.unwrap_or_else(|| self.readiest_suspect(now, present, home))
             }
@@ -172,7 +174,7 @@ impl<T, A> Dispatcher<T, A> {
     }
 
     /// A validator that is merely slow is left only for one of these, which are known to be about as near.
-    pub(crate) fn near_stand_ins(&self, slow: ValidatorId) -> impl Iterator<Item = ValidatorId> {
+    pub(crate) fn near_failovers(&self, slow: ValidatorId) -> impl Iterator<Item = ValidatorId> {
         let distance = |validator| self.peers.get(&validator)?.distance;
         let reach = distance(slow).map(|round_trip| round_trip + EQUAL_WAITS / 2);
         let is_near = move |other| distance(other).is_some_and(|its| Some(its) <= reach);
@@ -190,12 +192,12 @@ impl<T, A> Dispatcher<T, A> {
         let is_watched = self.is_sound(target)
             && self.routes.iter().any(|(key, route)| !key.is_bound && route.target == target)
             && self.is_loaded(target);
-        let rivals = is_watched.then(|| Vec::from_iter(self.near_stand_ins(target)))?;
+        let rivals = is_watched.then(|| Vec::from_iter(self.near_failovers(target)))?;
         rivals.get(turn.checked_rem(rivals.len())?).copied()
     }
 
     /// The driver has proof that `late` is well behind `rival`. What it has been sent stays there. Returns whether it is left. It is
-    /// not if the load may be why it lags: as a stand-in within its term, or while it works off an older backlog.
+    /// not if the load may be why it lags: as a failover validator within its term, or while it works off an older backlog.
     pub fn on_lag(&mut self, now: Duration, late: ValidatorId, rival: ValidatorId) -> bool {
         let has_backlog = self.oldest_at(late).is_some_and(|oldest| now > oldest.since + LAG_NOTICED_WITHIN);
         let is_left = !has_backlog && !self.is_in_term(now, late) && self.peer(late).suspect(now, true);
@@ -205,27 +207,27 @@ impl<T, A> Dispatcher<T, A> {
         is_left
     }
 
-    /// Now and then, a new submission's absent `home` gets a spare copy, and so does a rival of its `stand_in`.
-    pub(crate) fn probe(&mut self, now: Duration, id: Id, home: ValidatorId, stand_in: ValidatorId) {
+    /// Now and then, a new submission's absent `home` gets a spare copy, and so does a rival of its `failover`.
+    pub(crate) fn probe(&mut self, now: Duration, id: Id, home: ValidatorId, failover: ValidatorId) {
         if self.peer(home).take_probe(now) && self.committee.has(home) {
             self.send_spare(now, home, id, Purpose::Probe);
-            if let Some(rival) = self.any_other(stand_in) {
+            if let Some(rival) = self.any_other(failover) {
                 self.send_spare(now, rival, id, Purpose::Review(home));
             }
         }
     }
 
-    /// Whether it is a stand-in that has begun to serve, and whose [term](crate::term) holds.
+    /// Whether it is a failover validator that has begun to serve, and whose [term](crate::term) holds.
     pub(crate) fn is_in_term(&self, now: Duration, validator: ValidatorId) -> bool {
         let has_served = |since| self.peers.get(&validator).is_some_and(|its| its.has_receipt_since(since));
         let mut routes =
-            self.routes.values().filter(|route| route.target == validator && route.stand_ins > 0);
+            self.routes.values().filter(|route| route.target == validator && route.failovers > 0);
         routes.any(|route| has_served(route.since) && route.term.holds(now))
     }
 
-    /// Replaces the stand-in for `home` if rivals keep taking clearly less time. Otherwise a liar could keep the office by
+    /// Replaces the failover validator for `home` if rivals keep taking clearly less time. Otherwise a liar could keep the office by
     /// answering everything just in time. One with a backlog is left to the [tests](crate::inquiry).
-    pub(crate) fn review_stand_in(
+    pub(crate) fn review_failover(
         &mut self,
         now: Duration,
         home: ValidatorId,
@@ -236,8 +238,8 @@ impl<T, A> Dispatcher<T, A> {
         let present = self.target_for(home);
         let is_fit = self.is_sound(rival) && !(self.is_loaded(present) && self.is_in_term(now, present));
         let Some(route) = self.routes.get_mut(&RouteKey { home, is_bound: false }) else { return };
-        let Some(stand_in) = self.peers.get(&route.target).filter(|_| route.target != home) else { return };
-        let has_lost = stand_in.has_room(now) && stand_in.wait > Some(wait + OVERTAKING_MARGIN);
+        let Some(failover) = self.peers.get(&route.target).filter(|_| route.target != home) else { return };
+        let has_lost = failover.has_room(now) && failover.wait > Some(wait + OVERTAKING_MARGIN);
         route.reviews_lost = if has_lost { route.reviews_lost + 1 } else { 0 };
         if is_fit && route.reviews_lost >= REVIEWS_LOST_MAX && now >= route.since + TERM_MIN {
             route.turn_to(rival, false, now);

@@ -4,15 +4,16 @@
 //! evidence, so a stalled network gets no further copies.
 //!
 //! 1. If that receipt comes clearly first, and the validator is not just working through submissions of that age, then it is
-//!    passed over, or lies. All its submissions move to the rival.
+//!    passed over, or lies. All its submissions move to the rival. To be still receiving them counts as working, since on a
+//!    slow uplink a single copy overtakes a frame of many.
 //! 2. If its backlog has not got younger for a while, although others commit, it is relieved of what it has yet to be sent.
 //!    Once it has been seen working through a heavy backlog, this rule replaces the first, and the rival gets only what it has
-//!    left out. On full lines large batches commit in lumps, between which a single copy wins at any rival.
+//!    left out. On full uplinks large batches commit in lumps, between which a single copy wins at any rival.
 //! 3. A validator that is rid of new submissions must soon clear those that it has. Otherwise they move too.
-//! 4. None of that moves the load of a stand-in within its [term](crate::term). The rival gets only what it has left out.
+//! 4. None of that moves the load of a failover validator within its [term](crate::term). The rival gets only what it has left out.
 //!
 //! So a liar that answers just enough can hold a submission for the patience, `DOUBT_MAX` and `CLEARING_MAX`, and a few tests.
-//! A stand-in that carries half of the load can keep a backlog for its term too.
+//! A failover validator that carries half of the load can keep a backlog for its term too.
 
 use std::time::Duration;
 
@@ -181,7 +182,7 @@ impl<T, A> Dispatcher<T, A> {
         let is_passed = match number.map(|number| peer.stream.slots.get(&number)) {
             Some(None) => false,
             Some(Some(slot)) if peer.reached > slot.sent_at + OVERTAKING_MARGIN => true,
-            _ => !peer.has_receipt_since(lately),
+            _ => !peer.has_receipt_since(lately) && !peer.was_receiving_since(lately),
         };
         if self.is_in_term(now, late) {
             return self.rescue_overtaken(now, late, rival);
@@ -220,12 +221,12 @@ impl<T, A> Dispatcher<T, A> {
         }
     }
 
-    /// All the free submissions that wait for `validator` go to a stand-in. Its answers still count if they come first.
+    /// All the free submissions that wait for `validator` go to a failover validator. Its answers still count if they come first.
     pub(crate) fn abandon(
         &mut self,
         now: Duration,
         validator: ValidatorId,
-        heir: Option<ValidatorId>,
+        next_target: Option<ValidatorId>,
         cause: Cause,
     ) {
         let peer = self.peer(validator);
@@ -233,6 +234,6 @@ impl<T, A> Dispatcher<T, A> {
         peer.inquiry = Inquiry::default();
         let held = Vec::from_iter(self.held_by(validator).map(|(_, slot)| slot.id));
         held.into_iter().for_each(|id| self.requeue(now, id, cause, true));
-        self.steer_all(now, heir);
+        self.steer_all(now, next_target);
     }
 }

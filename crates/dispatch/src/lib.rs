@@ -4,7 +4,7 @@
 //!
 //! 1. Submissions wait on a *route*, which is named after the validator that they prefer. Routes do not hold each other up.
 //! 2. A route sends all of them to one validator, the oldest first, and only on that stream's credit.
-//! 3. A route leaves a *suspect* for one stand-in. What it has yet to send moves at no cost. It returns after prompt answers
+//! 3. A route leaves a *suspect* for one failover validator. What it has yet to send moves at no cost. It returns after prompt answers
 //!    to a few spare copies.
 //! 4. What has been sent is sent again only if its validator has refused it, has lost its stream, is silent while others reply,
 //!    or has failed a test. Being slow like everybody else is no reason.
@@ -63,6 +63,8 @@ pub struct Signs {
     /// The bytes that the stream may have carried in all. It is zero from a release that gives no credit.
     pub credit: u64,
     pub is_pulse: bool,
+    /// Bytes have been reaching the validator for a while, and have not made a whole message.
+    pub is_receiving: bool,
     pub is_slow: bool,
     /// The validator is about to stop. It still answers what it has taken.
     pub is_draining: bool,
@@ -128,7 +130,7 @@ pub struct Sent {
     pub passed_over: u64,
     /// Single copies that test whether a late validator is at fault.
     pub tests: u64,
-    /// Spare copies that show whether a suspect has recovered, or whether a stand-in is the best.
+    /// Spare copies that show whether a suspect has recovered, or whether a failover validator is the best.
     pub probes: u64,
 }
 

@@ -20,6 +20,8 @@ const WINDOW_BYTES_MIN: usize = 4 << 10;
 /// Release 0.8.0 finds its room only by being offered more than it takes, and evenly. So a window also widens with time, which
 /// is then the rate at which a full validator must refuse.
 const WIDENING_BYTES_PER_SECOND: f64 = 3e6;
+/// Fewer bytes cross any usable uplink too soon to be overtaken.
+const QUEUE_BYTES_MIN: usize = 4 << 10;
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
@@ -50,6 +52,8 @@ pub(crate) struct Peer {
     pub wait: Option<Duration>,
     pub heard_at: Option<Duration>,
     pub receipt_at: Option<Duration>,
+    /// When it last said that it was receiving.
+    pub receiving_at: Option<Duration>,
     /// When the newest submission that has its receipt was sent.
     pub reached: Duration,
 }
@@ -81,6 +85,11 @@ impl Peer {
 
     pub fn has_receipt_since(&self, time: Duration) -> bool {
         self.receipt_at.is_some_and(|at| at >= time)
+    }
+
+    /// Whether what it owes may still have been on this client's uplink at that `time`, by its own word.
+    pub fn was_receiving_since(&self, time: Duration) -> bool {
+        self.receiving_at.is_some_and(|at| at >= time) && self.stream.unanswered_bytes >= QUEUE_BYTES_MIN
     }
 
     pub fn record_receipt(&mut self, now: Duration, sent_at: Duration, bytes: usize) {
@@ -131,7 +140,7 @@ impl Peer {
         is_new
     }
 
-    /// Only a preferred validator is probed, so former stand-ins would stay suspects until no near one was left.
+    /// Only a preferred validator is probed, so former failover validators would stay suspects until no near one was left.
     pub fn forget_old_suspicion(&mut self, now: Duration) {
         self.is_suspected &= self.suspicion.as_ref().is_some_and(|its| now < its.probed_at + RELAPSE_MEMORY);
     }

@@ -22,14 +22,14 @@ pub(crate) struct Route {
     /// It may still name submissions that have ended.
     queue: BinaryHeap<Reverse<Id>>,
     sweep_at_entries: usize,
-    /// Its home, or the stand-in.
+    /// Its home, or the failover validator.
     pub target: ValidatorId,
     /// When that took over.
     pub since: Duration,
     pub term: Term,
-    /// How many stand-ins it has had since it left its home.
-    pub stand_ins: u32,
-    /// How many reviews in a row its stand-in has lost.
+    /// How many failover validators it has had since it left its home.
+    pub failovers: u32,
+    /// How many reviews in a row its failover validator has lost.
     pub reviews_lost: u32,
     /// How many submissions have begun on it, and how many of those have ended.
     pub begun: u64,
@@ -45,7 +45,7 @@ impl Route {
             target: home,
             since: now,
             term: Term::default(),
-            stand_ins: 0,
+            failovers: 0,
             reviews_lost: 0,
             begun: 0,
             ended: 0,
@@ -67,7 +67,7 @@ impl Route {
     pub fn turn_to(&mut self, target: ValidatorId, is_home: bool, now: Duration) {
         if self.target != target {
             (self.target, self.since, self.reviews_lost) = (target, now, 0);
-            self.stand_ins = if is_home { 0 } else { self.stand_ins + 1 };
+            self.failovers = if is_home { 0 } else { self.failovers + 1 };
             if !is_home {
                 self.term.begin(now);
             }

@@ -42,7 +42,7 @@ impl<T, A> Dispatcher<T, A> {
         {
             self.peer(validator).stream.spares.pop_front();
         }
-        // The routes take turns, so that a busy member's backlog at a stand-in does not hold up that validator's own member.
+        // The routes take turns, so that a busy member's backlog at a failover validator does not hold up that validator's own member.
         let routes = self.routes.iter().filter(|(_, route)| route.target == validator);
         let mut keys = Vec::from_iter(routes.map(|(key, _)| *key));
         let first = self.peer(validator).stream.next_number as usize % keys.len().max(1);

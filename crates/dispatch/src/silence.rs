@@ -1,7 +1,7 @@
 //! Tells a validator that has fallen silent from a network that is slow.
 //!
 //! While a validator owes answers on a stream, it sends pulses. When they stop, the client calls a few other
-//! validators. If one of those replies first, the fault is not in this process or on its line, and one of the first stands in.
+//! validators. If one of those replies first, the fault is not in this process or on its uplink, and one of the first stands in.
 //! A stalled network keeps its pulses, so it gets no copies this way.
 
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::{Dispatcher, Effect};
 const SILENCE_MIN: Duration = Duration::from_millis(120);
 /// It outlasts the longest on earth.
 const ROUND_TRIP_ASSUMED: Duration = Duration::from_millis(500);
-/// Each alarm doubles the silence that a validator is allowed, so a bad line causes few.
+/// Each alarm doubles the silence that a validator is allowed, so a bad uplink causes few.
 const ALARMS_MAX: u32 = 5;
 /// One alarm is forgotten in each such time without another.
 const ALARM_MEMORY: Duration = Duration::from_secs(15);

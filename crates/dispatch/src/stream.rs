@@ -26,7 +26,7 @@ pub(crate) enum Purpose {
     Test(ValidatorId),
     /// This validator is a suspect.
     Probe,
-    /// This validator is compared with the stand-in for that one.
+    /// This validator is compared with the failover validator for that one.
     Review(ValidatorId),
 }
 

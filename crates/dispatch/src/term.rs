@@ -1,12 +1,12 @@
 //! Keeps a busy member's load together while the whole network is late.
 //!
 //! Any validator with a backlog loses to a single copy at an idle rival, since origins take turns. But the load brings the
-//! backlog with it, and each move costs the network copies and a cold start. So a stand-in has a *term*, in which being late
+//! backlog with it, and each move costs the network copies and a cold start. So a failover validator has a *term*, in which being late
 //! does not cost it its office. That holds only while it serves half as much as the route has lately been served at best.
 
 use std::time::Duration;
 
-/// The term is twice as long if the route has lately had another stand-in.
+/// The term is twice as long if the route has lately had another failover validator.
 const TERM: Duration = Duration::from_secs(4);
 const STAND_IN_MEMORY: Duration = Duration::from_secs(30);
 const RATE_MEMORY: Duration = Duration::from_secs(1);

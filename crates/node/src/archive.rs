@@ -117,9 +117,10 @@ impl Archivist {
     fn note_lag(&self, archive: Option<&Archive>, owed: &mut Option<(Point, Instant)>) {
         let history = self.reader.history();
         let (now, recovery) = ((history.end(), Instant::now()), history.handoffs().newest_recovery());
-        let stands =
+        let is_canonical =
             |archive: &&Archive| recovery.is_none_or(|own| archive.epochs().handoffs().has_passed(own));
-        let (reached, is_unborn) = (archive.filter(stands).map(Archive::end), history.tip().height.0 == 0);
+        let (reached, is_unborn) =
+            (archive.filter(is_canonical).map(Archive::end), history.tip().height.0 == 0);
         let mut state = self.monitor.archive.lock();
         for debt @ (end, since) in owed.take().into_iter().chain([now]) {
             if Some(end) > reached && !is_unborn {

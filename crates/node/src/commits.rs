@@ -4,7 +4,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use switchyard_api::CommitReply;
 use switchyard_engine::budget::{COMMIT_BYTES_MAX, COMMIT_RELEASES_BYTES_MAX};
-use switchyard_types::*;
+use switchyard_types::{Batch, Commit, NetworkId, Step};
 use tonic::{Status, Streaming};
 
 /// Checking the signatures of more bytes at once makes them hardly any cheaper.

@@ -7,12 +7,12 @@ use switchyard_engine::{Engine, Input, Output, Phase, Recipient};
 use switchyard_gateway::Gateway;
 use switchyard_transport::{Event, Transport};
 use switchyard_types::link::DELIVERIES_INTERVAL;
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, StartId, Time};
 
 use crate::NodeError;
 use crate::clock::{Clock, thread_time, wall_clock};
 use crate::interposer::Interposer;
-use crate::mailbox::{Letter, Mailbox};
+use crate::mailbox::{Mailbox, NodeEvent};
 use crate::monitor::Recorder;
 use crate::planned_stop::PlannedStop;
 use crate::workers::Workers;
@@ -41,7 +41,7 @@ pub struct Consensus<'a, R> {
 impl<R: Interposer> Consensus<'_, R> {
     /// It wakes at least for each snapshot of the monitor's, and so notices `signalled`.
     pub fn run(mut self, signalled: &AtomicBool) -> Result<Ending, NodeError> {
-        let (mut letters, mut outputs) = (Vec::new(), Vec::new());
+        let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let [mut next_wall_clock, mut next_deliveries] = [self.clock.now(); 2];
         let (mut awake, mut ran) = (Duration::ZERO, thread_time());
         let mut remembered = EpochNumber(0);
@@ -50,21 +50,21 @@ impl<R: Interposer> Consensus<'_, R> {
             let began = Instant::now();
             self.hear_peers()?;
             let now = self.clock.now();
-            self.mailbox.collect(&mut letters);
-            for letter in letters.drain(..) {
-                match letter {
-                    Letter::Input(input) => self.handle(now, input),
-                    Letter::Send(peer, lane, frame) => {
+            self.mailbox.collect(&mut events);
+            for event in events.drain(..) {
+                match event {
+                    NodeEvent::Input(input) => self.handle(now, input),
+                    NodeEvent::Send(peer, lane, frame) => {
                         self.transport.send(Recipient::One(peer), lane, &frame)
                     }
-                    Letter::SnapshotInstalled => {
+                    NodeEvent::SnapshotInstalled => {
                         let was_voting = self.engine.status(now).phase == Phase::Voting;
                         return Ok(Ending::SnapshotInstalled {
                             was_voting,
                             unused_start: self.engine.unused_start(),
                         });
                     }
-                    Letter::Failed(error) => return Err(error),
+                    NodeEvent::Failed(error) => return Err(error),
                 }
             }
             if now >= next_wall_clock {
@@ -77,7 +77,7 @@ impl<R: Interposer> Consensus<'_, R> {
             if now >= next_deliveries {
                 next_deliveries = now + DELIVERIES_INTERVAL;
                 self.engine.handle(now, Input::Deliveries(self.transport.sample().collect()));
-                self.transport.set_line_full(self.engine.is_line_full());
+                self.transport.set_uplink_full(self.engine.is_uplink_full());
                 let before = std::mem::replace(&mut ran, thread_time());
                 self.engine.handle(
                     now,
@@ -97,14 +97,14 @@ impl<R: Interposer> Consensus<'_, R> {
             self.announce_room();
             self.gateway.set_batch_interval(self.engine.batch_interval());
             self.gateway.set_slow(self.engine.is_slow());
-            self.gateway.set_line_queueing(self.engine.is_line_queueing());
+            self.gateway.set_uplink_queueing(self.engine.is_uplink_queueing());
             self.record();
             awake += self.transport.woke().max(began).elapsed();
         }
         Ok(Ending::Signalled)
     }
 
-    /// The engine has not counted the batches that came during this turn. The door must not give their room out again, or a
+    /// The engine has not counted the batches that came during this turn. The admission queue must not give their room out again, or a
     /// flood would use up what is reserved for light clients.
     fn announce_room(&self) {
         self.gateway.set_clock_wait(self.engine.clock_wait());
@@ -150,7 +150,7 @@ impl<R: Interposer> Consensus<'_, R> {
     fn carry_out(&mut self, output: Output) -> Result<(), NodeError> {
         match output {
             Output::Send { to, lane, frame } => self.interposer.send(&mut self.transport, to, lane, &frame),
-            Output::Deal(deal) => self.interposer.deal(&mut self.transport, &deal),
+            Output::Dispersal(dispersal) => self.interposer.disperse(&mut self.transport, &dispersal),
             Output::Code(job) => self.workers.code(job),
             Output::Check { job, batches } => self.workers.check(job, batches),
             Output::Ledger(job) => self.workers.run(job),
@@ -171,13 +171,13 @@ impl<R: Interposer> Consensus<'_, R> {
             Output::WantSnapshot { peers, is_needed } => self.workers.want_snapshot(peers, is_needed),
             Output::Behind => self.workers.note_behind(),
             Output::Stored { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),
-            Output::Errand { peer, bytes } => self.gateway.take_errand(peer, &bytes),
+            Output::ProxiedRequest { peer, bytes } => self.gateway.take_proxied_request(peer, &bytes),
             Output::Proved(epochs) => self.transport.learn(&epochs),
             Output::Reseated(seating) => {
-                let (company, budget) = *seating;
+                let (latest_committee, budget) = *seating;
                 self.transport.set_outbound_bytes_per_peer(budget.outbound_bytes_per_peer);
-                self.workers.reseat(company);
-                self.gateway.reseat(company);
+                self.workers.reseat(latest_committee);
+                self.gateway.reseat(latest_committee);
             }
             Output::Halt(halt) => return Err(halt.into()),
         }

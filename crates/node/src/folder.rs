@@ -10,7 +10,7 @@ use switchyard_client::{FileError, Network};
 use switchyard_gateway::{InstitutionClients, Tls};
 use switchyard_replica::{Disks, MARK_FILE};
 use switchyard_transport::Wan;
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Genesis, Roster, ValidatorSet};
 
 use crate::{ApiTls, CONFIG_FILE, Config, NodeError, founding};
 

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use switchyard_engine::Halt;
 use switchyard_replica::{Disks, Reader, rewind_to_block};
-use switchyard_types::*;
+use switchyard_types::{Certificate, Height, encode};
 
 use crate::{Config, NodeError};
 

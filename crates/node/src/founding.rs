@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use switchyard_replica::{Disks, FoundingFile, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, Genesis, NetworkId, PublicKey};
 
 use crate::{NodeError, folder};
 
@@ -104,7 +104,7 @@ fn write(disks: &Disks, note: Note, accounts: &[Account]) -> Result<(), NodeErro
 }
 
 fn check(genesis: &Genesis, path: &Path) -> Result<(), NodeError> {
-    switchyard_ledger::check_genesis(genesis, &crate::start::protocols())
+    switchyard_ledger::check_genesis(genesis, &switchyard_modules::models())
         .map_err(NodeError::content("genesis", path))
 }
 

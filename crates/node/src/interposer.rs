@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{Deal, Engine, Recipient};
+use switchyard_engine::{Dispersal, Engine, Recipient};
 use switchyard_transport::Transport;
 use switchyard_types::{Time, ValidatorId};
 
@@ -19,8 +19,10 @@ pub trait Interposer: Send {
         transport.send(to, lane, frame);
     }
 
-    fn deal(&mut self, transport: &mut Transport, deal: &Deal) {
-        deal.sends().for_each(|(to, frame)| self.send(transport, Recipient::One(to), Lane::Pieces, frame));
+    fn disperse(&mut self, transport: &mut Transport, dispersal: &Dispersal) {
+        dispersal
+            .sends()
+            .for_each(|(to, frame)| self.send(transport, Recipient::One(to), Lane::Shards, frame));
     }
 
     /// Follows each flush of the engine, and precedes the transport's.

@@ -11,7 +11,7 @@ use switchyard_types::link::Lane;
 
 use crate::NodeError;
 
-pub enum Letter {
+pub enum NodeEvent {
     Input(Input),
     /// A frame for a peer, from the download of a snapshot or from the gateway.
     Send(ValidatorId, Lane, Bytes),
@@ -19,10 +19,10 @@ pub enum Letter {
     Failed(NodeError),
 }
 
-/// It needs no limit of its own: each letter answers a job of the engine's, or has passed the gateway's door or the connector's.
+/// It needs no limit of its own: each event answers a job of the engine's, or has passed the gateway's admission queue or the connector's checks.
 #[derive(Clone)]
 pub struct Mailbox {
-    letters: Arc<Mutex<Vec<Letter>>>,
+    events: Arc<Mutex<Vec<NodeEvent>>>,
     wake: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -31,34 +31,34 @@ impl Mailbox {
         Self::waking(move || waker.wake().expect("a waker's counter has room"))
     }
 
-    /// It calls `wake` when a letter comes and there was none.
+    /// It calls `wake` when an event comes and there was none.
     pub fn waking(wake: impl Fn() + Send + Sync + 'static) -> Self {
-        Self { letters: Arc::default(), wake: Arc::new(wake) }
+        Self { events: Arc::default(), wake: Arc::new(wake) }
     }
 
-    pub fn post(&self, letter: Letter) {
+    pub fn post(&self, event: NodeEvent) {
         let first = {
-            let mut letters = self.letters.lock();
-            letters.push(letter);
-            letters.len() == 1
+            let mut events = self.events.lock();
+            events.push(event);
+            events.len() == 1
         };
         if first {
             (self.wake)();
         }
     }
 
-    /// Runs `act` on the bytes of the new batches that wait here. No letter can come meanwhile.
+    /// Runs `act` on the bytes of the new batches that wait here. No event can come meanwhile.
     pub fn with_waiting_batch_bytes(&self, act: impl FnOnce(usize)) {
-        let bytes = |letter: &Letter| match letter {
-            Letter::Input(Input::Submit(batch)) => batch.bytes().len(),
+        let bytes = |event: &NodeEvent| match event {
+            NodeEvent::Input(Input::Submit(batch)) => batch.bytes().len(),
             _ => 0,
         };
-        let letters = self.letters.lock();
-        act(letters.iter().map(bytes).sum());
+        let events = self.events.lock();
+        act(events.iter().map(bytes).sum());
     }
 
-    /// `letters` must be empty. Its memory serves the next ones.
-    pub fn collect(&self, letters: &mut Vec<Letter>) {
-        std::mem::swap(&mut *self.letters.lock(), letters);
+    /// `events` must be empty. Its memory serves the next ones.
+    pub fn collect(&self, events: &mut Vec<NodeEvent>) {
+        std::mem::swap(&mut *self.events.lock(), events);
     }
 }

@@ -23,7 +23,7 @@ use switchyard_engine::EngineStatus;
 use switchyard_gateway::{ApiFigures, NodeStatus};
 use switchyard_server::log::{Level, Log};
 pub(crate) use switchyard_server::metrics::resident_bytes;
-use switchyard_types::*;
+use switchyard_types::{Genesis, Height, NetworkId, Roster, Timestamp, ValidatorId};
 
 use self::allocations::Allocations;
 pub use self::http::serve;
@@ -38,7 +38,7 @@ type Label = [(&'static str, &'static str); 1];
 #[derive(Clone, Copy)]
 pub enum Stage {
     Credit,
-    Door,
+    AdmissionQueue,
     Intake,
     Proposal,
     Certificate,
@@ -68,7 +68,7 @@ impl From<switchyard_gateway::Stage> for Stage {
     fn from(stage: switchyard_gateway::Stage) -> Self {
         match stage {
             switchyard_gateway::Stage::Credit => Self::Credit,
-            switchyard_gateway::Stage::Door => Self::Door,
+            switchyard_gateway::Stage::AdmissionQueue => Self::AdmissionQueue,
             switchyard_gateway::Stage::Intake => Self::Intake,
             switchyard_gateway::Stage::Ordering => Self::Ordering,
             switchyard_gateway::Stage::Answering => Self::Receipt,

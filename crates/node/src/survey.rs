@@ -66,3 +66,63 @@ async fn ask_all(client: &Client) -> BTreeMap<ValidatorId, Result<View, Error>> 
     };
     JoinSet::from_iter(client.validators().map(ask)).join_all().await.into_iter().collect()
 }
+
+/// For the tests of whatever reads a status.
+#[doc(hidden)]
+pub fn sample_status() -> EngineStatus {
+    use switchyard_engine::Phase;
+    use switchyard_types::{
+        Digest, EpochNumber, FaultModel, FormatVersion, Frontier, Height, Round, Sequence, Timestamp,
+    };
+
+    EngineStatus {
+        sealed_members: None,
+        sealed_headers: Vec::new(),
+        follows_intact: false,
+        awaits_key: false,
+        frontier: Frontier {
+            round: Round(0),
+            sequence: Sequence(0),
+            proposal: Digest::ZERO,
+            height: Height(0),
+            block: Digest::ZERO,
+        },
+        turn: None,
+        key: None,
+        attests: false,
+        stands_still: false,
+        is_before_upgrade: false,
+        versions: switchyard_engine::Versions {
+            active: FormatVersion::V3,
+            runs: FormatVersion::V3,
+            ready: Vec::new(),
+            needed: None,
+        },
+        start: Digest::ZERO,
+        uptime_us: 0,
+        age_us: 0,
+        phase: Phase::Voting,
+        height: Height(9),
+        epoch: EpochNumber(1),
+        protocol: "raft".into(),
+        model: FaultModel::Crash,
+        leader: Some(ValidatorId(0)),
+        panel: None,
+        round: Round(1),
+        pending_switch: None,
+        motions: 0,
+        quorum: 25,
+        voters: 30,
+        network_height: Height(9),
+        waiting_us: 0,
+        network_time: Timestamp(0),
+        wall_time: Timestamp(0),
+        awaits_clocks: false,
+        doubts_time: false,
+        holds_await_clocks: false,
+        buffered_bytes: Vec::new(),
+        peers: Vec::new(),
+        evidence: Vec::new(),
+        counters: Default::default(),
+    }
+}

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use switchyard_client::{Network, create_folder, key_file};
-use switchyard_types::*;
+use switchyard_types::{TestKey, ValidatorId, ValidatorSet, limits};
 
 use crate::ports::Host;
 use crate::{CONFIG_FILE, Config, NodeError};

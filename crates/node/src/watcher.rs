@@ -52,7 +52,7 @@ impl Sources {
         files.parse(&self.roster, self.suspended, &self.institutions)
     }
 
-    /// A loss may have undone a withdrawal or a change of sponsor, so an institution waits for its sponsor and the overseer.
+    /// A rollback may have undone a withdrawal or a change of sponsor, so an institution waits for its sponsor and the overseer.
     fn admitted(&self, registry: &Registry, roster: &Roster, suspended: ValidatorSet) -> InstitutionClients {
         let is_served = |sponsor: ValidatorId| {
             self.sponsors.as_ref().is_none_or(|own| {

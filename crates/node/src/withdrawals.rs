@@ -1,5 +1,5 @@
 //! Keeps clients out whose certificates were withdrawn in blocks that this machine no longer has, as after a restored backup
-//! or an accepted loss. What it remembers only ever refuses, since a thief may have posted on a lost chain.
+//! or an accepted rollback. What it remembers only ever refuses, since a thief may have posted on a lost chain.
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -8,7 +8,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Placement, write_file};
 use switchyard_replica::{History, is_medium_error};
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Digest, GenerationMark, GenerationPlace, Handoff, Handoffs, Height, MemberOrder, NetworkId,
+    Outcome, Roster, ValidatorId,
+};
 
 use crate::NodeError;
 
@@ -67,8 +70,9 @@ impl Withdrawal {
         if let GenerationPlace::Earlier { last } = reach.handoffs.place_of(&reach.network, self.generation) {
             return (self.height >= last.height).then_some(last.height);
         }
-        let supersedes =
-            |its: &&Handoff| its.loss().is_some_and(|loss| loss.supersedes.contains(&self.generation));
+        let supersedes = |its: &&Handoff| {
+            its.rollback().is_some_and(|rollback| rollback.supersedes.contains(&self.generation))
+        };
         reach.handoffs.iter().find(supersedes).map(|its| its.header.height)
     }
 }
@@ -231,6 +235,10 @@ impl Withdrawals {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{
+        Committee, Contact, Departure, FaultModel, Header, Recovery, TestNetwork, Timestamp,
+    };
+
     use super::*;
 
     /// The certificates that are admitted, if the chain lists these at `height`.

@@ -16,12 +16,12 @@ use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_engine::wire::{Lane, Request};
 use switchyard_engine::{CodeJob, Input, LedgerJob};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, Reader, Served, Writer};
-use switchyard_types::*;
+use switchyard_types::{Batch, Committee, EpochChain, Genesis, NetworkId, Record, ValidatorId};
 
 use self::execution::Pipeline;
 use crate::NodeError;
 use crate::clock::Clock;
-use crate::mailbox::{Letter, Mailbox};
+use crate::mailbox::{Mailbox, NodeEvent};
 use crate::monitor::{Monitor, Stage};
 use crate::replies::ReplyRoom;
 
@@ -134,8 +134,8 @@ impl Workers {
         self.log.send((Instant::now(), Write::Epochs(epochs.into()))).ok();
     }
 
-    pub fn reseat(&self, company: Committee) {
-        self.chores.send(DownloadInput::Reseated(company.into())).ok();
+    pub fn reseat(&self, latest_committee: Committee) {
+        self.chores.send(DownloadInput::Reseated(latest_committee.into())).ok();
     }
 
     pub fn note_behind(&self) {
@@ -198,12 +198,12 @@ impl Worker {
         work: impl FnOnce(&Self) -> Result<(), NodeError> + Send + 'static,
     ) -> io::Result<()> {
         let worker = self.clone();
-        let run = move || work(&worker).unwrap_or_else(|error| worker.mailbox.post(Letter::Failed(error)));
+        let run = move || work(&worker).unwrap_or_else(|error| worker.mailbox.post(NodeEvent::Failed(error)));
         std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
     }
 
     fn answer(&self, input: Input, stage: Stage, asked: Instant) {
-        self.mailbox.post(Letter::Input(input));
+        self.mailbox.post(NodeEvent::Input(input));
         self.monitor.observe(stage, asked.elapsed());
     }
 
@@ -252,14 +252,14 @@ impl Worker {
     }
 
     fn code(&self, jobs: Receiver<Box<CodeJob>>) -> Result<(), NodeError> {
-        jobs.into_iter().for_each(|job| self.mailbox.post(Letter::Input(job.run())));
+        jobs.into_iter().for_each(|job| self.mailbox.post(NodeEvent::Input(job.run())));
         Ok(())
     }
 
     fn serve(&self, reader: &Reader, jobs: Receiver<(ValidatorId, Request)>) -> Result<(), NodeError> {
         for (peer, request) in jobs {
             let Served { frames, read_bytes } = reader.serve(&request);
-            self.mailbox.post(Letter::Input(Input::Served { peer, frames, read_bytes }));
+            self.mailbox.post(NodeEvent::Input(Input::Served { peer, frames, read_bytes }));
         }
         Ok(())
     }
@@ -291,16 +291,16 @@ impl Worker {
             room.lock().download_bytes = chores.buffered_bytes();
             room.lock().awaited = chores.awaited();
             if let Some(step) = chores.take_import_step() {
-                self.mailbox.post(Letter::Input(Input::Import(step)));
+                self.mailbox.post(NodeEvent::Input(Input::Import(step)));
             }
             if chores.take_progress() {
-                self.mailbox.post(Letter::Input(Input::Downloading));
+                self.mailbox.post(NodeEvent::Input(Input::Downloading));
             }
             for (peer, frame) in chores.take_frames() {
-                self.mailbox.post(Letter::Send(peer, Lane::Votes, frame));
+                self.mailbox.post(NodeEvent::Send(peer, Lane::Votes, frame));
             }
         }
-        self.mailbox.post(Letter::SnapshotInstalled);
+        self.mailbox.post(NodeEvent::SnapshotInstalled);
         Ok(())
     }
 }

@@ -3,6 +3,11 @@
 use switchyard_replica::{AnyLedger, Application, Disks, MemoryDisk, Replica, Settings, StoreError};
 use switchyard_store::{Disk, File};
 use switchyard_types::limits::OPENED_AT_ONCE_MAX;
+use switchyard_types::{
+    AccountId, Action, BatchRef, Certificate, Claim, Commit, Content, CurrencyId, Fate, FaultModel,
+    MemberOrder, Proposal, ProposalContent, Round, SEAL, Sequence, Slot, Statement, Step, Submission,
+    SubmissionId, TestKey, TestNetwork, Timestamp, Transfer,
+};
 
 use super::*;
 use crate::{Config, Listen};
@@ -44,17 +49,22 @@ fn genesis() -> Arc<Genesis> {
 }
 
 /// Starts workers that are to remember an epoch on `disk`. The function waits for their next answer.
-fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> Letter + use<>) {
+fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> NodeEvent + use<>) {
     let (workers, _, answer) = start_with_reader(disk);
     (workers, answer)
 }
 
-fn start_with_reader(disk: &MemoryDisk) -> (Workers, Reader, impl FnMut() -> Letter + use<>) {
+fn start_with_reader(disk: &MemoryDisk) -> (Workers, Reader, impl FnMut() -> NodeEvent + use<>) {
     let (genesis, disks) = (genesis(), Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()));
     let accounts = || genesis.account(AccountId(0)).into_iter();
-    let Replica { executor, writer, reader, chores, recovered } =
-        switchyard_replica::open(&disks, &genesis, accounts, &crate::start::protocols(), Settings::default())
-            .unwrap();
+    let Replica { executor, writer, reader, chores, recovered } = switchyard_replica::open(
+        &disks,
+        &genesis,
+        accounts,
+        &switchyard_modules::models(),
+        Settings::default(),
+    )
+    .unwrap();
     let memory =
         Memory::open(&Disks { mark: Arc::new(Slow(disk.clone())), ..disks }, &genesis).unwrap().into();
     let (mut poll, address) = (mio::Poll::new().unwrap(), "127.0.0.1:0".parse().unwrap());
@@ -65,19 +75,19 @@ fn start_with_reader(disk: &MemoryDisk) -> (Workers, Reader, impl FnMut() -> Let
     let storage = Storage { executor, writer, reader: reader.clone(), chores, memory };
     let workers = Workers::start(&genesis, 1, storage, mailbox.clone(), monitor.into()).unwrap();
     workers.remember(recovered.epochs);
-    let mut letters = Vec::new();
+    let mut events = Vec::new();
     let answer = move || {
-        while letters.is_empty() {
+        while events.is_empty() {
             poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
-            mailbox.collect(&mut letters);
+            mailbox.collect(&mut events);
         }
-        letters.remove(0)
+        events.remove(0)
     };
     (workers, reader, answer)
 }
 
 /// Has the workers write what a vote would wait for, and returns their first answer.
-fn vote_in_a_new_epoch(disk: &MemoryDisk) -> Letter {
+fn vote_in_a_new_epoch(disk: &MemoryDisk) -> NodeEvent {
     let (workers, mut answer) = start_in_a_new_epoch(disk);
     workers.write(Vec::new(), Some(1));
     answer()
@@ -115,11 +125,11 @@ fn no_seal_leaves_before_the_accounts_of_its_block_are_noted_beside_the_mark() {
     let disk = MemoryDisk::new();
     let (workers, mut answer) = start_in_a_new_epoch(&disk);
     workers.write(Vec::new(), Some(1));
-    assert!(matches!(answer(), Letter::Input(Input::Durable { ticket: 1 })));
+    assert!(matches!(answer(), NodeEvent::Input(Input::Durable { ticket: 1 })));
     workers.run(opening_in_bulk());
-    assert!(matches!(answer(), Letter::Input(Input::Executed(_))));
+    assert!(matches!(answer(), NodeEvent::Input(Input::Executed(_))));
     workers.write(Vec::new(), Some(2));
-    assert!(matches!(answer(), Letter::Input(Input::Durable { ticket: 2 })));
+    assert!(matches!(answer(), NodeEvent::Input(Input::Durable { ticket: 2 })));
     disk.crash(None);
     assert!(
         Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).unwrap().accounts()
@@ -169,7 +179,7 @@ fn small_and_large_proposals_and_their_commits_pass_the_stages_in_order() {
     }
     for step in expected {
         assert_eq!(step.execution.fates, [Fate::Included]);
-        assert!(matches!(answer(), Letter::Input(Input::Executed(its)) if its == step.execution));
+        assert!(matches!(answer(), NodeEvent::Input(Input::Executed(its)) if its == step.execution));
     }
 }
 
@@ -207,13 +217,13 @@ fn a_backlog_of_large_proposals_is_decoded_only_as_far_as_there_is_room() {
     }
     assert_eq!(workers.ledger.room.occupancy().bytes, 2 * bytes);
     drop(stalled);
-    (0..6).for_each(|_| assert!(matches!(answer(), Letter::Input(Input::Executed(_)))));
+    (0..6).for_each(|_| assert!(matches!(answer(), NodeEvent::Input(Input::Executed(_)))));
 }
 
 #[test]
 fn no_vote_leaves_before_its_epoch_is_noted_beside_the_mark() {
     let disk = MemoryDisk::new();
-    assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Input(Input::Durable { ticket: 1 })));
+    assert!(matches!(vote_in_a_new_epoch(&disk), NodeEvent::Input(Input::Durable { ticket: 1 })));
     disk.crash(None);
     assert!(Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).unwrap().epochs().is_some());
 }
@@ -223,7 +233,7 @@ fn a_file_that_cannot_be_replaced_is_kept_and_no_vote_leaves() {
     let disk = MemoryDisk::new();
     disk.create("epochs").and_then(|_| disk.sync()).unwrap();
     disk.set_capacity(Some(0));
-    assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Failed(_)));
+    assert!(matches!(vote_in_a_new_epoch(&disk), NodeEvent::Failed(_)));
     disk.crash(None);
     assert!(disk.open("epochs").unwrap().is_some());
 }
@@ -232,5 +242,5 @@ fn a_file_that_cannot_be_replaced_is_kept_and_no_vote_leaves() {
 fn a_validator_stops_if_it_can_neither_replace_nor_remove_the_file() {
     let disk = MemoryDisk::new();
     disk.fail_after(Some(0));
-    assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Failed(_)));
+    assert!(matches!(vote_in_a_new_epoch(&disk), NodeEvent::Failed(_)));
 }

@@ -27,7 +27,7 @@ pub struct Claim<'a> {
 }
 
 /// The authorities above a certificate, from its issuer up to a listed one that has none above it.
-type Line<'a> = Vec<&'a CertificateDer<'a>>;
+type IssuerPath<'a> = Vec<&'a CertificateDer<'a>>;
 
 impl<'a> Claim<'a> {
     /// The signature tells who stands above a certificate, and a listed peer may have spoiled that of its own copy.
@@ -36,15 +36,15 @@ impl<'a> Claim<'a> {
         self.files.iter().find_map(|file| file.copy_of(&own)).map_or(Ok(own), |listed| decode(listed))
     }
 
-    /// For how long `own` and some line of authorities above it are in force.
+    /// For how long `own` and some path of authorities above it are in force.
     pub fn require_standing(&self, own: &X509Certificate) -> Result<Range<i64>, Error> {
         let validity = self.require_in_force(own)?;
-        let judge = |line: Line| {
-            line.into_iter().try_fold(validity.clone(), |all, der| {
+        let judge = |path: IssuerPath| {
+            path.into_iter().try_fold(validity.clone(), |all, der| {
                 Ok(overlap(all, self.require_in_force(&decode(der)?)?))
             })
         };
-        self.lines_above(own)?.into_iter().map(judge).reduce(Result::or).unwrap_or(Ok(validity))
+        self.paths_above(own)?.into_iter().map(judge).reduce(Result::or).unwrap_or(Ok(validity))
     }
 
     pub fn require_in_force(&self, certificate: &X509Certificate) -> Result<Range<i64>, Error> {
@@ -60,17 +60,17 @@ impl<'a> Claim<'a> {
         }
     }
 
-    pub fn lines_above(&self, own: &X509Certificate) -> Result<Vec<Line<'a>>, Error> {
-        self.extend(&Line::new(), own, &Cell::new(SIGNATURE_CHECKS_MAX))
+    pub fn paths_above(&self, own: &X509Certificate) -> Result<Vec<IssuerPath<'a>>, Error> {
+        self.extend(&IssuerPath::new(), own, &Cell::new(SIGNATURE_CHECKS_MAX))
     }
 
-    /// Every longer line that begins with `line`, whose last certificate is `top`.
+    /// Every longer path that begins with `path`, whose last certificate is `top`.
     fn extend(
         &self,
-        line: &Line<'a>,
+        path: &IssuerPath<'a>,
         top: &X509Certificate,
         checks: &Cell<usize>,
-    ) -> Result<Vec<Line<'a>>, Error> {
+    ) -> Result<Vec<IssuerPath<'a>>, Error> {
         let name = Name::of(top.issuer());
         if name == Name::of(top.subject())
             && top.verify_signature(None) != Err(X509Error::SignatureVerificationError)
@@ -80,23 +80,23 @@ impl<'a> Claim<'a> {
         let listed = Vec::from_iter(self.files.iter().flat_map(|file| file.authorities_named(&name)));
         let shown = self.intermediates.iter().filter(|der| !listed.contains(der));
         let (mut proved, mut possible) = (Vec::new(), Vec::new());
-        for der in listed.iter().copied().chain(shown).filter(|der| !line.contains(der)) {
+        for der in listed.iter().copied().chain(shown).filter(|der| !path.contains(der)) {
             let is_namesake = |one: &X509Certificate| is_authority(one) && Name::of(one.subject()) == name;
             let Some(issuer) = decode(der).ok().filter(is_namesake) else { continue };
             checks.set(checks.get().checked_sub(1).ok_or(Error::MaximumSignatureChecksExceeded)?);
-            let lines = match top.verify_signature(Some(issuer.public_key())) {
+            let paths = match top.verify_signature(Some(issuer.public_key())) {
                 Ok(()) => &mut proved,
                 Err(X509Error::SignatureVerificationError) => continue,
                 // An unknown algorithm must not free a client of its authority, nor let it invent a link above itself.
-                Err(_) if line.last().is_none_or(|top| self.is_listed(top)) && listed.contains(&der) => {
+                Err(_) if path.last().is_none_or(|top| self.is_listed(top)) && listed.contains(&der) => {
                     &mut possible
                 }
                 Err(_) => continue,
             };
-            let longer = [&line[..], &[der]].concat();
+            let longer = [&path[..], &[der]].concat();
             let above = self.extend(&longer, &issuer, checks)?;
-            lines.extend((above.is_empty() && listed.contains(&der)).then_some(longer));
-            lines.extend(above);
+            paths.extend((above.is_empty() && listed.contains(&der)).then_some(longer));
+            paths.extend(above);
         }
         Ok(if proved.is_empty() { possible } else { proved })
     }

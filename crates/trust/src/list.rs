@@ -126,7 +126,7 @@ impl TrustList {
     /// Whether it lists the peer or an authority above it, be they in order or not.
     pub(crate) fn covers(&self, claim: &Claim) -> bool {
         let covers = |own: X509Certificate| {
-            let above = claim.lines_above(&own)?.concat();
+            let above = claim.paths_above(&own)?.concat();
             Ok(self.copy_of(&own).is_some() || self.authorities().any(|authority| above.contains(&authority))
  // The path builder knows further algorithms.
  || self.find_path(claim).is_ok())

@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Batch, Committee, Content, EpochChain, FaultModel, Submission, SubmissionId, Terms,
+    TestKey, TestNetwork, Timestamp, Transfer,
+};
 
 fn main() {
     let test = TestNetwork::new(1, 1_000, 1);

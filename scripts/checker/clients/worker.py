@@ -20,7 +20,7 @@ class Worker:
     """A process of clients. It starts the scenarios in `MIX` at random, and keeps those of `loops` running."""
 
     MIX: ClassVar[dict[str, float]] = {}
-    PATIENCE = 40
+    PATIENCE: ClassVar[float | None] = 40
 
     def __init__(self, folder: Path, name: str, seed: int, rate: float) -> None:
         self.folder = folder

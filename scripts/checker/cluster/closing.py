@@ -11,6 +11,12 @@ from excuses import SLOW
 
 
 class Closing(Access):
+    async def lifts_restrictions(self) -> None:
+        """A fault or a rollback may have cost the overseer a lift. Only the present overseer's orders count."""
+        for signer in self.config.members * ("oversee" in self.args.faults):
+            for member in 0, 1:
+                await self.command("overseer", "lift", "--accounts-of", member, *self.signer(signer))
+
     async def audits(self) -> None:
         for v in self.others([self.liar]):
             reply = await self.command(
@@ -62,7 +68,7 @@ class Closing(Access):
             reply = await self.command("audit", "--archive", altered, timeout=40)
             self.check(
                 "operations/archive",
-                self.losses or (reply["exit"] and objects[0].name in str(reply)),
+                self.rollbacks or (reply["exit"] and objects[0].name in str(reply)),
                 f"an altered object is not named: {reply}",
             )
 
@@ -123,6 +129,7 @@ class Closing(Access):
                     )
 
     async def close(self) -> None:
+        await self.lifts_restrictions()
         await self.audits()
         if self.args.archive:
             await self.audits_archive()

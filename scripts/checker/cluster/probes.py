@@ -117,7 +117,7 @@ class Probes(Operators):
             call.check("guides/adapter", is_unpaid, f"it does not say {word}", SLOW)
 
     async def waits_for_its_operator(self) -> None:
-        """Everybody has resumed after a loss, but this adapter's gap is still open."""
+        """Everybody has resumed after a rollback, but this adapter's gap is still open."""
         member, end = int(self.unattended[-1]), now() + 25
         while now() < end and "undone" not in (await visit(f"http://127.0.0.1:808{member}/v1/status"))[1]:
             await asyncio.sleep(0.3)

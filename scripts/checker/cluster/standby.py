@@ -43,7 +43,7 @@ class Standby(Disks, Probes):
             return await child.wait() == 0
 
     async def keep_promoting(self) -> None:
-        """A wiped disk, a restart that meets a promotion, or a loss can leave the chosen adapter a standby."""
+        """A wiped disk, a restart that meets a promotion, or a rollback can leave the chosen adapter a standby."""
         while True:
             _, status = await visit(f"http://127.0.0.1:808{self.paying}/v1/status")
             if '"standby"' in status or '"superseded"' in status:

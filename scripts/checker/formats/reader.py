@@ -244,10 +244,10 @@ class Reader:
             ext=self.extensions(),
         )
         retired = int.from_bytes(c.ext.get(1, b""), "little")
-        c.members, c.loss = [m for m in range(len(c.validators)) if not retired >> m & 1], None
+        c.members, c.rollback = [m for m in range(len(c.validators)) if not retired >> m & 1], None
         if 2 in c.ext and (x := Reader(c.ext[2])).u8():
-            c.loss = Parsed(decision=x.hash(), next_account=x.u32(), next_member=x.u16())
-            c.loss.supersedes, c.loss.version = x.list(lambda: x.take(8)), x.option(x.u8)
+            c.rollback = Parsed(decision=x.hash(), next_account=x.u32(), next_member=x.u16())
+            c.rollback.supersedes, c.rollback.version = x.list(lambda: x.take(8)), x.option(x.u8)
         x = Reader(c.ext.get(6, u32(0)))
         c.leavers = x.list(lambda: Parsed(member=x.u16(), change=x.option(x.u16), retires=True))
         return c

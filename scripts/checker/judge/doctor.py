@@ -14,7 +14,7 @@ from model.chain import Chain
 
 def missed(events: list[Json], judge: Judge) -> int:
     c, rng, results = judge.chains[-1], random.Random(1), {}
-    calls = [call for call in judge.by["call"] if judge.candidates(call) == [len(judge.losses)]]
+    calls = [call for call in judge.by["call"] if judge.candidates(call) == [len(judge.rollbacks)]]
     rng.shuffle(calls)
 
     def catches(call: Json) -> bool:
@@ -31,19 +31,21 @@ def missed(events: list[Json], judge: Judge) -> int:
                 results[lie].append(catches({**call, "claims": [false]}))
             if len(results[lie]) == 20:
                 break
-    for k, loss in enumerate(judge.losses[-1:], len(judge.losses) - 1):
+    for k, rollback in enumerate(judge.rollbacks[-1:], len(judge.rollbacks) - 1):
         undone = [
             call
             for call in judge.by["call"]
             if judge.candidates(call) == [k]
-            and any(x["kind"] in ("line", "receipt") and x["height"] > loss["base"] for x in call["claims"])
+            and any(
+                x["kind"] in ("line", "receipt") and x["height"] > rollback["base"] for x in call["claims"]
+            )
         ]
-        results["an undone receipt after the loss"] = [
-            catches({**call, "t0": loss["done"] + 1, "t": loss["done"] + 2}) for call in undone[:20]
+        results["an undone receipt after the rollback"] = [
+            catches({**call, "t0": rollback["done"] + 1, "t": rollback["done"] + 2}) for call in undone[:20]
         ]
     data = {parse("block", e["data"]).header.hash: e["data"] for e in judge.by["block"]}
     blocks = [parse("block", data[h.hash]) for h in c.headers[1:]]
-    for lie, (id, suits, change) in false_blocks().items():
+    for lie, (id, suits, change) in false_blocks(c).items():
         results[lie] = []
         for height, k in [(b.header.height, k) for b in blocks for k, e in enumerate(b.entries) if suits(e)][
             :1

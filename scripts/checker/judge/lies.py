@@ -97,7 +97,7 @@ def false_answers(c: Chain) -> dict[str, tuple[Any, ...]]:
             ),
         ),
         "an unpaid message is called settled": ("paid", lambda x, j: {**x, "ref": "unused"}),
-        "a letter never comes": (
+        "an inbox message never comes": (
             "paid",
             lambda x, j: (
                 c.refs[x["ref"]][-1]["outcome"] == "settled"
@@ -137,12 +137,12 @@ def false_answers(c: Chain) -> dict[str, tuple[Any, ...]]:
         ),
         "a wrong supply": ("currency", lambda x, j: {**x, "value": (*x["value"][:2], 5, False)}),
         "a fence that nobody raised": ("fence", lambda x, j: {**x, "number": x["number"] + 10**12}),
-        "a fence outlasts a loss": (
+        "a fence outlasts a rollback": (
             "line",
             lambda x, j: (
                 x.get("ref")
                 and c.refs.get(x["ref"])
-                and j.losses
+                and j.rollbacks
                 and {"kind": "fenced_off", "ids": "", "refs": [x["ref"]], "raised": 0}
             ),
         ),
@@ -188,7 +188,7 @@ def false_answers(c: Chain) -> dict[str, tuple[Any, ...]]:
         ),
         "a wrong closing balance": ("total", lambda x, j: {**x, "balance": x["balance"] + 1}),
         "another block at a height": ("block", lambda x, j: x["height"] and {**x, "hash": flip(x["hash"])}),
-        "a standing block is called given up": (
+        "a canonical block is called given up": (
             "block",
             lambda x, j: (
                 x["height"]
@@ -198,7 +198,7 @@ def false_answers(c: Chain) -> dict[str, tuple[Any, ...]]:
     }
 
 
-def false_blocks() -> dict[str, tuple[Any, ...]]:
+def false_blocks(c: Chain) -> dict[str, tuple[Any, ...]]:
     """For each lie: the promise or the words that must catch it, which entries suit, and the change to such an entry in its block."""
 
     def first(op: str, outcome: str) -> Callable[..., Any]:
@@ -232,7 +232,13 @@ def false_blocks() -> dict[str, tuple[Any, ...]]:
     return {
         "a payment beside a list's claim": (
             "others' claims",
-            lambda e: paid(e) and e.sub.name and not e.sub.name[2][0][0],
+            # A planted claim would not displace a true one.
+            lambda e: (
+                paid(e)
+                and e.sub.name
+                and not e.sub.name[2][0][0]
+                and not c.claims(e.sub.lines[0].frm, e.sub.name[0])[0]
+            ),
             before(
                 "zero_amount",
                 lambda x: F.Line("pay", x.frm, x.frm, 0),
@@ -261,7 +267,7 @@ def false_blocks() -> dict[str, tuple[Any, ...]]:
             lambda e: e.sub.kind == 1 and e.sub.order.kind == 2 and e.outcomes == ["weak_key"],
             outcome("settled"),
         ),
-        "a deal is joined after a loss": ("not lapsed", first("join", "lapsed"), outcome("held")),
+        "a deal is joined after a rollback": ("not lapsed", first("join", "lapsed"), outcome("held")),
         "an id twice": ("P1", paid, twice()),
         "a name twice": ("P2", lambda e: paid(e) and e.sub.name, twice(id=lambda s: flip(s.id))),
         "an adapter's key twice": (

@@ -147,7 +147,7 @@ class PaymentClaims(History):
     def is_delivered(self, c: Chain, refs: list[str], places: set[tuple[int, int]], last: int) -> str | None:
         for x in (x for ref in refs for x in c.refs.get(ref, ())):
             if x["outcome"] == "settled" and x["height"] <= last and (x["height"], x["index"]) not in places:
-                return f"no letter has come for {x}"
+                return f"no inbox message has come for {x}"
 
     def is_tagged(
         self, c: Chain, tag: bytes, numbers: Sequence[int], places: set[tuple[int, int]]

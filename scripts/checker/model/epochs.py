@@ -1,4 +1,4 @@
-"""What may change when an epoch ends, and what a loss keeps."""
+"""What may change when an epoch ends, and what a rollback keeps."""
 
 from __future__ import annotations
 
@@ -22,9 +22,9 @@ class Epochs(Orders):
         self.switch = None if due else self.switch
         self.check_version(old, new)
         if recovery:
-            self.recoveries.append((self.height, new.loss))
+            self.recoveries.append((self.height, new.rollback))
             self.given_up, self.returned = {}, {}
-        if new.loss:
+        if new.rollback:
             self.lose(h)
         self.check_keys(old, new)
         if new.members != old.members:
@@ -37,8 +37,8 @@ class Epochs(Orders):
         if new.version >= 4:
             e(
                 "crates/types",
-                new.ext.get(4) == (F.u64(self.last_loss) if self.last_loss else None),
-                f"the last loss is not given as {self.last_loss}",
+                new.ext.get(4) == (F.u64(self.last_rollback) if self.last_rollback else None),
+                f"the last rollback is not given as {self.last_rollback}",
             )
         if new.version >= 5:
             self.check_version_5(h)
@@ -68,7 +68,7 @@ class Epochs(Orders):
         e("O5", new.generation == (new.era if recovery else old.generation), "wrong generation")
 
     def check_version(self, old: Parsed, new: Parsed) -> None:
-        least = max(old.version, (new.loss and new.loss.version) or 0)
+        least = max(old.version, (new.rollback and new.rollback.version) or 0)
         self.expect("O13", new.version >= least, f"version {least} is undone")
         if new.version > least:
             n, ready = len(old.members), [v for v in old.members if self.announced.get(v, 0) > old.version]
@@ -90,14 +90,14 @@ class Epochs(Orders):
             new.ext.get(8) == (F.u64(self.last_suspension) if self.last_suspension else None),
             f"the last suspension is not given as {self.last_suspension}",
         )
-        e("crates/types", (12 in new.ext) == suspends, "not just a loss lists its sealed blocks")
+        e("crates/types", (12 in new.ext) == suspends, "not just a rollback lists its sealed blocks")
         if 12 in new.ext:
             x = F.parse("sealed_blocks", new.ext[12])
             hashes = [its and its.hash for its in self.headers[x.certified : self.height]]
             e(
                 "crates/types concepts/recovery",
                 hashes and hashes[0] in (None, x.block) and hashes[1 + x.unlisted :] == x.listed,
-                f"the loss lists other blocks than those after {x.certified}",
+                f"the rollback lists other blocks than those after {x.certified}",
             )
             self.mix["sealed blocks listed"] += len(x.listed)
         keeps = suspends and (new.leavers or self.salvage(h).get("validator_keys"))
@@ -105,7 +105,7 @@ class Epochs(Orders):
         e(
             "crates/types concepts/recovery",
             (16 in new.ext) == bool(keeps or remains),
-            "the epoch that ends by itself after a loss is missing, or has no cause",
+            "the epoch that ends by itself after a rollback is missing, or has no cause",
         )
         self.mix["epochs that end by themselves"] += 16 in old.ext and 16 not in new.ext
 
@@ -136,7 +136,7 @@ class Epochs(Orders):
 
     def salvage(self, h: Parsed) -> Json:
         """Headers lack it, so it comes from the decision that the members have approved."""
-        decision = h.next.loss.decision
+        decision = h.next.rollback.decision
         if decision not in self.salvages:
             earlier = [x for x in self.decisions if h.next.generation not in x["known"]]
             approved = [x for x in earlier if x["base"]["height"] < h.height]
@@ -147,13 +147,13 @@ class Epochs(Orders):
     def lose(self, h: Parsed) -> None:
         new = h.next
         if new.version >= 4:
-            self.last_loss = self.height
+            self.last_rollback = self.height
             self.keep(self.salvage(h), new)
         self.awaits_overseer |= self.overseer in self.config.members
-        if max(self.config.version, new.loss.version or 0) >= 5:
+        if max(self.config.version, new.rollback.version or 0) >= 5:
             self.suspended, self.awaited = set(range(len(new.validators))), set(new.members)
             self.last_suspension = self.height
-        self.put("count", max(self.state["count"], new.loss.next_account))
+        self.put("count", max(self.state["count"], new.rollback.next_account))
         for key in [key for key in self.state if type(key) is tuple and key[0] == "currency"]:
             self.change(key, paused=True)
 

@@ -82,7 +82,7 @@ class Names(State):
             self.expect(
                 "O14 operations/recovering",
                 s.kind in (2, 3),
-                "a submission does not wait for what a loss keeps",
+                "a submission does not wait for what a rollback keeps",
             )
         if s.name and s.lines:
             self.may_begin(s, actors)

@@ -157,7 +157,7 @@ class Operations(Registry):
                 if until > self.time + MONTH
                 else self.put(("deal", id), x._replace(state="cancelled", ended=self.height)) or "released"
             )
-        if x.placed < self.last_loss:
+        if x.placed < self.last_rollback:
             return "lapsed"
         if line.frm in x.joined:
             return "already_joined"

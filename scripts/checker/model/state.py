@@ -51,9 +51,9 @@ class State:
         self.opened = {}
         self.admitted = {}
         self.salvages = {}
-        self.last_loss = 0  # The height of the last one that has led into version 4
+        self.last_rollback = 0  # The height of the last one that has led into version 4
         self.suspended = set()  # By the member that opened the accounts
-        self.awaited = set()  # The members at the last loss, until a quorum of them has resumed
+        self.awaited = set()  # The members at the last rollback, until a quorum of them has resumed
         self.last_suspension = 0
         self.overseer, self.awaits_overseer, self.restrictions = None, False, {}
         self.records = {}  # By the institution's number

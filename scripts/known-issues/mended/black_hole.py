@@ -4,8 +4,8 @@ import re
 import time
 from urllib.request import ProxyHandler, build_opener
 
-from lines import CLIENTS, net_behind, run
 from net import expect
+from uplinks import CLIENTS, net_behind, run
 
 VALIDATORS, RATE, PATIENCE = range(4), 2_000, 45
 ETHERNET_BYTES, HEADER_BYTES, FULL_DATAGRAM_BYTES = 14, 28, 1_460

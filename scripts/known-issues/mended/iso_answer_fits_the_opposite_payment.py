@@ -23,7 +23,7 @@ with Net(4, *FLAGS, port=7400) as net:
     def pay(payer, payee, tx):
         cursor = both.inbox()[1]
         paying = later(both.send, pacs008(payer, payee, "500.00", tx=tx))
-        need(both.inbox(cursor, wait=8)[0], "no letter")
+        need(both.inbox(cursor, wait=8)[0], "no inbox message")
         answer = both.send(pacs002(payee, payer, original(tx=tx)))
         return f"{said(answer)} {answer['note']!r}", said(paying.result())
 
@@ -31,7 +31,7 @@ with Net(4, *FLAGS, port=7400) as net:
         need(both.send(pacs009(A, C, "7.00", tx="1"))["status"] == "ACSC", "no payment")
         cursor, tx = both.inbox()[1], "2" if CONTROL else "1"
         paying = later(both.send, pacs008(C, A, "500.00", tx=tx))
-        need(both.inbox(cursor, wait=8)[0], "no letter")
+        need(both.inbox(cursor, wait=8)[0], "no message")
         both.send(pacs002(C, A, original(tx="1")))
         both.send(pacs002(A, C, original(tx=tx), "RJCT"))
         figure = f"the pacs.008 that its payee has only rejected got {said(paying.result())}"

@@ -36,6 +36,6 @@ with Net(4, *FLAGS, port=7400) as net:
     for bank in a, b:
         bank.stop(), bank.list(new), bank.start()
     again = a.send(message)
-    figure = f"the repeat got {said(again)} {again['note']!r}; B gained {net.gained(9) // 100} and has {len(b.inbox()[0])} letters"
+    figure = f"the repeat got {said(again)} {again['note']!r}; B gained {net.gained(9) // 100} and has {len(b.inbox()[0])} inbox messages"
     expect(net.gained(9) == 50000, figure)
     print(figure)

@@ -1,4 +1,4 @@
-"""A loss undoes a pacs.008 from before version 5, which its payee has read. The payer sends it again unchanged in version 5.
+"""A rollback undoes a pacs.008 from before version 5, which its payee has read. The payer sends it again unchanged in version 5.
 
 Expected: the payee takes it, although its line now has another digest.
 """
@@ -21,7 +21,7 @@ with Net(4, *FLAGS, port=7400, binary=os.path.join(os.environ["OLD"], "switchyar
 
     def pay():
         paying = later(a.send, message)
-        if b.letter(tag, 9):
+        if b.inbox_message(tag, 9):
             b.send(pacs002(B, A, original(tag)))
         return paying.result()
 

@@ -1,4 +1,4 @@
-"""The adapter's observer is cut off from the validators during a loss, and keeps the longer chain that was
+"""The adapter's observer is cut off from the validators during a rollback, and keeps the longer chain that was
 given up. No height from it may stop an account's payments. CONTROL=1 has the observer down instead.
 """
 
@@ -42,7 +42,7 @@ with Net(4, "--accounts", 40_000, "--account-keys", 8, "--currencies", "EUR", po
     need(bank.accept_gaps().is_ready_within(30) and "undone" in bank.log(), bank.log())
     print("the chain was at", lost, "and is at", net.settle()["height"])
     began = time.time()
-    for account in range(12, 40_000, 4):  # each account's first payment since the loss
+    for account in range(12, 40_000, 4):  # each account's first payment since the rollback
         reply = bank.pay(f"first-{account}", account, 1, "1.00")
         if reply["http"] != 200 or time.time() > began + 70:
             break

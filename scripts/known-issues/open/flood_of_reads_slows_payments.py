@@ -1,10 +1,10 @@
-"""A client pays while it is asked to read more than its lines of 2 Mbit/s carry. Its payments should not wait for that.
+"""A client pays while it is asked to read more than its uplinks of 2 Mbit/s carry. Its payments should not wait for that.
 
-CONTROL=1 keeps the reads within the lines.
+CONTROL=1 keeps the reads within the uplinks.
 """
 
-from lines import net_behind, run
 from net import CONTROL, expect
+from uplinks import net_behind, run
 
 VALIDATORS, FLOOD, DELAY_MS_MAX = 4, 30 if CONTROL else 40_000, 150
 

@@ -1,4 +1,4 @@
-"""The command fetches a long receipt on a line of 24 kbit/s. Its bytes keep coming, so it should wait."""
+"""The command fetches a long receipt on an uplink of 24 kbit/s. Its bytes keep coming, so it should wait."""
 
 from net import BINARY
 from slow_payers import TIMEOUT, expect_receipts

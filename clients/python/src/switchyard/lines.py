@@ -204,7 +204,7 @@ class Terms:
     after: After | None = None
     """No block includes it before that submission, which must be less than a minute old."""
     fence: int | None = None
-    """From `raise_fence`. No block includes it after a later raise, or after an accepted loss."""
+    """From `raise_fence`. No block includes it after a later raise, or after an accepted rollback."""
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,9 @@ use switchyard_client::{Client, HoldAnswer, Options};
 use switchyard_harness::ports::Host;
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::Spec;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, FaultModel, HoldState, Line, Operation, Outcome, SecretKey, TestKey, Transfer,
+};
 use tokio::time::{Instant, sleep_until};
 
 use self::bank::Bank;
@@ -148,8 +150,8 @@ async fn accept_all(bank: Arc<Bank>) {
             bank.call("GET", &format!("/v1/iso20022/inbox?after={cursor}&wait=60"), String::new()).await;
         let page: Value = serde_json::from_str(&page).unwrap();
         cursor = page["cursor"].as_str().unwrap().into();
-        for letter in page["letters"].as_array().unwrap() {
-            let (bank, answer) = (bank.clone(), ANSWER.replace(UETR, letter["tag"].as_str().unwrap()));
+        for inbox_message in page["letters"].as_array().unwrap() {
+            let (bank, answer) = (bank.clone(), ANSWER.replace(UETR, inbox_message["tag"].as_str().unwrap()));
             tokio::spawn(async move { bank.call("POST", MESSAGES, answer).await });
         }
     }

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_client::{Movement, Row};
-use switchyard_types::*;
+use switchyard_types::{
+    Digest, Height, HoldId, HoldState, Line, LineEffect, Operation, Outcome, SubmissionId, Timestamp,
+};
 
 use crate::tag::Tag;
 

@@ -10,7 +10,9 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use switchyard_client::{Proofs, now};
 use switchyard_types::limits::{HOLD_LIFE_MAX, ID_LATE_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Digest, Generation, Height, Line, Operation, Posting, Timestamp, Transfer, share_id,
+};
 use tokio::task::{block_in_place, yield_now};
 
 use super::booked::Booked;

@@ -101,7 +101,7 @@ impl Adapter {
         }
     }
 
-    /// The height of the block that `after` names, if that block stands.
+    /// The height of the block that `after` names, if that block is canonical.
     async fn feed_start(&self, after: Option<&str>) -> Result<Height> {
         let span = self.read_fresh(Index::span).await?;
         let foreign = || Kind::Malformed.because("`after` is not a cursor of this network");
@@ -118,7 +118,7 @@ impl Adapter {
             _ if height >= span.tip.height => false,
             Some(given) => match self.client.without_the_silent().bookmark(height).await {
                 Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => true,
-                standing => standing? == *given,
+                canonical => canonical? == *given,
             },
         };
         let feed =
@@ -127,7 +127,7 @@ impl Adapter {
             Err(Error::GivenUp { kept_height: height, kept_block, .. }) => {
                 self.require_kept(height).await?;
                 let mut cursor = Cursor { height, bookmark: Some(kept_block) }.to_string();
-                if !self.losses_list_their_blocks(height) {
+                if !self.rollbacks_list_their_blocks(height) {
                     cursor = format!("{cursor}-{}", String::from(present));
                 }
                 let kept = Some((height.0, cursor));
@@ -142,12 +142,12 @@ impl Adapter {
         }
     }
 
-    /// For a block that the client takes to stand, which it also does if it cannot tell.
+    /// For a block that the client takes to be canonical, which it also does if it cannot tell.
     async fn require_kept(&self, height: Height) -> Result<()> {
         require!(
             self.has_seen_kept(height)? || self.can_judge(height).await?,
             TooOld,
-            "a loss may have undone block {height}, and the blocks that would show it are pruned. Check your entries against \
+            "a rollback may have undone block {height}, and the blocks that would show it are pruned. Check your entries against \
              a statement, and go on without a cursor"
         );
         Ok(())

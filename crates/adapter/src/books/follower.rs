@@ -1,4 +1,4 @@
-//! Keeps the index on the chain that stands, and lets a request wait until the index is good enough for it.
+//! Keeps the index on the canonical chain, and lets a request wait until the index is good enough for it.
 
 use std::convert::Infallible;
 use std::pin::pin;

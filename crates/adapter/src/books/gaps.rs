@@ -9,7 +9,7 @@ use std::path::Path;
 use switchyard_client::FileError;
 use switchyard_types::{Digest, Height, encode};
 
-use super::losses::Crossing;
+use super::rollbacks::Crossing;
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 
@@ -22,9 +22,9 @@ const UNDONE: &str = "undone";
 #[derive(Clone, Debug, PartialEq)]
 pub struct Gap {
     first: Height,
-    /// None for blocks that a loss has undone, since nothing shows how far those went.
+    /// None for blocks that a rollback has undone, since nothing shows how far those went.
     last: Option<Height>,
-    /// It stands for the network, the member and the chain, whose heights a loss gives out again.
+    /// It stands for the network, the member and the chain, whose heights a rollback gives out again.
     chain: Digest,
 }
 
@@ -46,7 +46,7 @@ impl Gap {
                  has those blocks."
             ),
             None => format!(
-                "A loss has undone blocks that it may not have read: those from {first} on, and any of a recovery that it has \
+                "A rollback has undone blocks that it may not have read: those from {first} on, and any of a recovery that it has \
                  missed. A key that another adapter or a lost database has rejected there could pay now. If another adapter was \
                  the last to pay, copy its folder `data`."
             ),
@@ -94,36 +94,35 @@ impl Adapter {
         Gap { first, last, chain: Digest(blake3::hash(&encode(&owner)).into()) }
     }
 
-    /// The blocks of the standing chain `after` one, up to the `last`.
+    /// The blocks of the canonical chain `after` one, up to the `last`.
     pub(super) fn pruned_gap(&self, after: Height, last: Height) -> Gap {
         let epochs = self.client.epochs();
         let recovery = epochs.handoffs().recoveries().rfind(|its| its.header.height <= last);
         self.gap(after.next(), Some(last), recovery.map(|its| its.header.hash()))
     }
 
-    /// Every loss leaves one. Even an adapter that was paying cannot know that no other had taken over in the undone blocks.
+    /// Every rollback leaves one. Even an adapter that was paying cannot know that no other had taken over in the undone blocks.
     pub(super) fn undone_gaps(&self) -> Result<Vec<Gap>> {
-        let gap_of = |(height, loss): (Height, Digest)| {
-            let whole = self.gap(height, None, Some(loss));
-            Ok(match self.index.crossing(loss)? {
-                // A loss may give up several chains, so heights alone do not show which of two indexes has read more.
-                Some(Crossing { tip, bookmark, .. }) if tip >= height && !self.is_accepted(&whole)? => {
-                    self.gap(tip.next(), None, Some(Digest(blake3::hash(&encode(&(loss, bookmark))).into())))
-                }
+        let gap_of = |(height, rollback): (Height, Digest)| {
+            let whole = self.gap(height, None, Some(rollback));
+            Ok(match self.index.crossing(rollback)? {
+                // A rollback may give up several chains, so heights alone do not show which of two indexes has read more.
+                Some(Crossing { tip, bookmark, .. }) if tip >= height && !self.is_accepted(&whole)? => self
+                    .gap(tip.next(), None, Some(Digest(blake3::hash(&encode(&(rollback, bookmark))).into()))),
                 _ => whole,
             })
         };
-        self.losses().into_iter().map(gap_of).collect()
+        self.rollbacks().into_iter().map(gap_of).collect()
     }
 
-    /// The heights and hashes of the blocks with which the chain has gone on after its losses.
-    pub(super) fn losses(&self) -> Vec<(Height, Digest)> {
+    /// The heights and hashes of the blocks with which the chain has gone on after its rollbacks.
+    pub(super) fn rollbacks(&self) -> Vec<(Height, Digest)> {
         let epochs = self.client.epochs();
-        let losses = epochs.handoffs().recoveries().filter(|its| its.loss().is_some());
-        losses.map(|its| (its.header.height, its.header.hash())).collect()
+        let rollbacks = epochs.handoffs().recoveries().filter(|its| its.rollback().is_some());
+        rollbacks.map(|its| (its.header.height, its.header.hash())).collect()
     }
 
-    pub(super) fn is_accepted(&self, gap: &Gap) -> Result<bool> {
+    fn is_accepted(&self, gap: &Gap) -> Result<bool> {
         let path = self.config.path(ACCEPTED);
         let accepted = read(&path).map_err(|error| Kind::Database.because(FileError::new(&path, error)))?;
         Ok(accepted.lines().any(|name| gap.is_within(name.trim())))

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use rusqlite::params;
 use switchyard_client::{Bookmark, FileError};
-use switchyard_types::*;
+use switchyard_types::{Height, HoldId, NetworkId, Timestamp, ValidatorId, limits};
 use tokio::task::block_in_place;
 
 use super::booked::Booked;
 use super::index_writer::IndexWriter;
 use super::payment::Payment;
 use super::recall::KeyLife;
-use super::{losses, retired};
+use super::{retired, rollbacks};
 use crate::database::{self, Readers, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
@@ -95,7 +95,7 @@ impl Index {
         let (path, of_member) = (data.join("index.db"), format!("member {member} of network {network}"));
         let owner = institution.map_or(of_member.clone(), |bic| format!("institution {bic} at {of_member}"));
         let mut database =
-            database::open(&path, SETTINGS, &[TABLES, retired::TABLES, losses::TABLES].join(";"))?;
+            database::open(&path, SETTINGS, &[TABLES, retired::TABLES, rollbacks::TABLES].join(";"))?;
         let found: String = database
             .write(|transaction| {
                 let begin = "INSERT INTO span SELECT ?, 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)";

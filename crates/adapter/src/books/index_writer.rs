@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rusqlite::{Transaction, params};
 use switchyard_client::{Bookmark, FeedBlock, Row};
-use switchyard_types::*;
+use switchyard_types::{Digest, Header, Height, HoldId, Operation, Timestamp, encode};
 
 use super::booked::Booked;
 use super::index::{OF_HOLD, end_mark, mark, place};
@@ -41,17 +41,17 @@ impl IndexWriter {
         })?)
     }
 
-    /// Drops the blocks after `kept`, which a `loss` has given up. Unless it `is_sure`, earlier ones may be undone too.
+    /// Drops the blocks after `kept`, which a `rollback` has given up. Unless it `is_sure`, earlier ones may be undone too.
     pub fn go_back(
         &mut self,
         kept: Height,
         bookmark: &Bookmark,
-        loss: Option<Digest>,
+        rollback: Option<Digest>,
         is_sure: bool,
     ) -> Result<()> {
         Ok(self.database.write(|transaction| {
-            if let Some(loss) = loss {
-                let values = [mark(&loss.0), if is_sure { kept.0 as i64 } else { 0 }, kept.0 as i64];
+            if let Some(rollback) = rollback {
+                let values = [mark(&rollback.0), if is_sure { kept.0 as i64 } else { 0 }, kept.0 as i64];
                 // Retired lines do not show which were rejections, so their blocks count as unread.
                 let sql = "INSERT INTO crossings SELECT ?1, ?2, iif(base > ?3, ?3, tip), bookmark FROM span";
                 transaction.execute(sql, values)?;
@@ -105,7 +105,7 @@ impl IndexWriter {
         Ok(self.database.write(|transaction| set_unread(transaction, unread))?)
     }
 
-    /// Retires all blocks, to go on after `base`. Unless it `is_sure`, a loss may have undone some of them.
+    /// Retires all blocks, to go on after `base`. Unless it `is_sure`, a rollback may have undone some of them.
     pub fn begin_after(&mut self, base: &Header, bookmark: &Bookmark, is_sure: bool) -> Result<()> {
         Ok(self.database.write(|transaction| {
             transaction.execute("DELETE FROM sound WHERE ?", [!is_sure])?;

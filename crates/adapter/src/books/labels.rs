@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use switchyard_client::{Error, Holder, Row};
 use switchyard_types::limits::HOLD_LIFE_MAX;
-use switchyard_types::*;
+use switchyard_types::{AccountId, FormatVersion, HoldId, Line, LineDetail, Operation, Timestamp};
 
 use super::booked::Booked;
 use crate::config::DAY;

@@ -9,7 +9,6 @@ pub mod gaps;
 pub mod index;
 pub mod index_writer;
 pub mod labels;
-mod losses;
 mod past;
 pub mod payment;
 pub mod proof;
@@ -17,6 +16,7 @@ mod pruner;
 pub mod recall;
 pub mod resolver;
 mod retired;
+mod rollbacks;
 pub mod statement;
 pub mod stretch;
 #[cfg(test)]

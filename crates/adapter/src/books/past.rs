@@ -142,29 +142,33 @@ impl Adapter {
         Ok(())
     }
 
-    /// All gaps are named together, once nothing more can be read, so that one command accepts them.
+    /// All gaps are named together, once nothing more can be read, so that one command accepts them. An accepted gap is
+    /// waited for too while a source gives its blocks.
     fn judge_keys(&self, dead_ends: &DeadEnds) -> Result<Keys> {
         let mut gaps = Vec::new();
         for Unread { after, last } in self.index.unread_keys()? {
-            let gap = self.pruned_gap(after, last);
-            if !dead_ends.lock().contains_key(&last) && !self.is_accepted(&gap)? {
+            if !dead_ends.lock().contains_key(&last) {
                 return Ok(Keys::Reading(Some(Unread { after, last })));
             }
-            gaps.push(gap);
+            gaps.push(self.pruned_gap(after, last));
         }
         gaps.extend(self.undone_gaps()?);
         Ok(self.report(gaps)?.map_or(Keys::Whole, Keys::Missing))
     }
 
+    fn announce_keys(&self, dead_ends: &DeadEnds) {
+        let keys = self.judge_keys(dead_ends).unwrap_or_else(Keys::Missing);
+        self.coverage.send_if_modified(|it| std::mem::replace(&mut it.keys, keys.clone()) != keys);
+    }
+
     pub(super) async fn keep_reading_the_past(&self, writer: &Mutex<IndexWriter>) -> Infallible {
         let dead_ends = DeadEnds::default();
         let judge = async {
-            while self.coverage.borrow().keys != Keys::Whole {
+            loop {
+                self.coverage.subscribe().wait_for(|known| known.keys != Keys::Whole).await.ok();
                 sleep(LOOK_INTERVAL).await;
-                let keys = self.judge_keys(&dead_ends).unwrap_or_else(Keys::Missing);
-                self.coverage.send_if_modified(|it| std::mem::replace(&mut it.keys, keys.clone()) != keys);
+                self.announce_keys(&dead_ends);
             }
-            std::future::pending().await
         };
         tokio::select! {
             never = judge => never,
@@ -255,6 +259,9 @@ impl Adapter {
                 // Generations and tags have both come with version 3.
                 let after = before.generation.map_or(Height(0), |_| before.height);
                 block_in_place(|| writer.lock().add_keys(after, last, &blocks))?;
+                if self.coverage.borrow().keys == Keys::Whole {
+                    self.announce_keys(dead_ends);
+                }
             }
         }
         Ok(Duration::ZERO)

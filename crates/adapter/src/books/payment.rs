@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{AccountId, HoldState, Outcome, Transfer};
 
 use super::booked::Booked;
 use super::index::{Among, Index};
@@ -94,13 +94,13 @@ impl Index {
         Ok(Payment { first, end })
     }
 
-    /// As [`Self::complete`], for a line that may be that of a rejection which a loss has undone. Its hold's end is then no longer
+    /// As [`Self::complete`], for a line that may be that of a rejection which a rollback has undone. Its hold's end is then no longer
     /// among the lines.
     pub fn payment_of(&self, first: Booked) -> Result<Payment> {
         let key = Tag::key_of(&first.line.detail);
         let undone = key.map(|key| self.undone_rejections(key, KeyLife::WhileIndexed)).transpose()?;
         match undone.into_iter().flatten().find(|its| its.first == first) {
-            // A second loss can bring the line back.
+            // A second rollback can bring the line back.
             Some(remembered) if self.line_at(first.height, first.index)?.as_ref() != Some(&first) => {
                 Ok(remembered)
             }

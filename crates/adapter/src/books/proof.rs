@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_client::{Cause, Client, Confirmation, LineProof, Movement};
-use switchyard_types::*;
+use switchyard_types::{
+    AnyReceipt, Finality, Height, LineReceipt, ListHead, Operation, ProofError, Receipt, Verified, hold_id,
+};
 
 use super::booked::Booked;
 use crate::caller::Caller;

@@ -151,13 +151,13 @@ impl Adapter {
 
     /// Every adapter signs a fence.
     pub async fn is_by_hand(&self, booked: &Booked) -> Result<bool> {
-        let standing = self.read_line((booked.height, booked.index)).await?;
-        Ok(standing.is_some_and(|(line, is_fenced)| line == *booked && !is_fenced))
+        let canonical = self.read_line((booked.height, booked.index)).await?;
+        Ok(canonical.is_some_and(|(line, is_fenced)| line == *booked && !is_fenced))
     }
 
     /// The line at this place of the chain, and whether its submission has signed a fence.
     async fn read_line(&self, (height, index): (Height, u32)) -> Result<Option<(Booked, bool)>> {
-        // It is the place of a rejection that a loss has undone.
+        // It is the place of a rejection that a rollback has undone.
         if height > self.index.span()?.tip.height {
             return Ok(None);
         }

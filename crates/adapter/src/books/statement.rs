@@ -16,8 +16,8 @@ const ROWS_MAX: usize = 100_000;
 pub struct Statement {
     pub account: AccountId,
     pub unit: Unit,
-    pub opening: Standing,
-    pub closing: Standing,
+    pub opening: PeriodBalance,
+    pub closing: PeriodBalance,
     pub rows: Vec<Row>,
     pub placings: Placings,
     /// It ends before the period that was asked for. The next part begins at its closing time.
@@ -25,7 +25,7 @@ pub struct Statement {
 }
 
 /// The account's money at one end of the period.
-pub struct Standing {
+pub struct PeriodBalance {
     pub time: Timestamp,
     pub height: Height,
     pub money: Balance,
@@ -72,12 +72,12 @@ impl Adapter {
             break (statement, rows);
         };
         let placings = self.label_statement(account, since, &mut rows).await?;
-        let standing = |Position { time, height, balances }| Standing {
+        let period_balance = |Position { time, height, balances }| PeriodBalance {
             time,
             height,
             money: balances.into_values().next().unwrap_or_default(),
         };
-        let (opening, closing) = (standing(statement.opening), standing(statement.closing));
+        let (opening, closing) = (period_balance(statement.opening), period_balance(statement.closing));
         Ok(Statement { account, unit: self.unit(currency).await?, opening, closing, rows, placings, is_cut })
     }
 }

@@ -119,7 +119,7 @@ fn the_key_of_a_hold_is_kept_until_five_days_after_its_end() {
 }
 
 #[test]
-fn a_loss_undoes_payments_but_no_rejection() {
+fn a_rollback_undoes_payments_but_no_rejection() {
     let (mut books, expired, paused) = (Books::new(), Tag([3; 16]), Tag([4; 16]));
     books.add(0, line(KEY, 0, 1), Outcome::Frozen);
     books.add(0, line(OTHER, 0, 1), Outcome::Settled);
@@ -133,14 +133,14 @@ fn a_loss_undoes_payments_but_no_rejection() {
 #[test]
 fn undone_blocks_count_as_read_only_if_the_index_keeps_their_rejections() {
     for (retired, read) in [(1, 3), (2, 1)] {
-        let (mut books, loss) = (Books::new(), Digest([7; 32]));
+        let (mut books, rollback) = (Books::new(), Digest([7; 32]));
         for (key, outcome) in [(OTHER, Outcome::Settled), (KEY, Outcome::Frozen), (OTHER, Outcome::Paused)] {
             books.add(0, line(key, 0, 1), outcome);
         }
         books.writer.disown(Height(retired), now()).unwrap();
-        books.writer.go_back(Height(1), &Digest::ZERO.into(), Some(loss), true).unwrap();
+        books.writer.go_back(Height(1), &Digest::ZERO.into(), Some(rollback), true).unwrap();
         assert_eq!(books.knows(KEY), read == 3);
-        assert_eq!(books.index.crossing(loss).unwrap().unwrap().tip, Height(read));
+        assert_eq!(books.index.crossing(rollback).unwrap().unwrap().tip, Height(read));
     }
 }
 
@@ -241,7 +241,7 @@ fn a_transaction_id_of_the_last_five_days_stays_used_if_a_gap_has_retired_its_li
 }
 
 #[test]
-fn a_rejection_that_a_loss_has_undone_lasts_as_long_as_its_key() {
+fn a_rejection_that_a_rollback_has_undone_lasts_as_long_as_its_key() {
     let mut books = Books::new();
     books.add(0, line(KEY, 0, 1), Outcome::Frozen);
     books.writer.go_back(Height(0), &Digest::ZERO.into(), None, true).unwrap();
@@ -253,7 +253,7 @@ fn a_rejection_that_a_loss_has_undone_lasts_as_long_as_its_key() {
 }
 
 #[test]
-fn a_hold_that_a_second_loss_brings_back_is_no_longer_rejected() {
+fn a_hold_that_a_second_rollback_brings_back_is_no_longer_rejected() {
     let mut books = Books::new();
     let placed = books.hold(0, KEY);
     books.release(0, placed.clone());

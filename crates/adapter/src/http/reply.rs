@@ -48,7 +48,7 @@ pub struct Error {
     /// ISO 20022's reason code.
     reason: &'static str,
     message: String,
-    /// With `given_up`, the last block that stands.
+    /// With `given_up`, the last canonical block.
     #[serde(skip_serializing_if = "Option::is_none")]
     kept_height: Option<u64>,
     /// With `given_up`, the cursor from which to go on.

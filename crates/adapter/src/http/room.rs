@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
+use switchyard_limits::{Allowance, Charge};
 use tokio::sync::Notify;
 
 const STRANGERS_BYTES_MAX: usize = 256 << 20;
@@ -41,7 +42,6 @@ impl Holder {
 #[derive(Clone, Default)]
 pub struct Rooms(Arc<Mutex<Both>>);
 
-#[derive(Default)]
 struct Both {
     strangers: Room,
     callers: Room,
@@ -51,38 +51,52 @@ struct Both {
     leaving: Leaving,
 }
 
+impl Default for Both {
+    fn default() -> Self {
+        let room = |bytes_max| Room { allowance: Allowance::new(bytes_max), holdings: HashMap::new() };
+        Self {
+            strangers: room(STRANGERS_BYTES_MAX),
+            callers: room(CALLERS_BYTES_MAX),
+            holders: HashMap::new(),
+            admitted: 0,
+            leaving: Leaving {
+                allowance: Allowance::new(LEAVING_BYTES_MAX),
+                connections: HashMap::new(),
+                waiting: HashMap::new(),
+            },
+        }
+    }
+}
+
 /// An evicted connection's requests end only when their tasks next run, which takes long during a flood.
-#[derive(Default)]
 struct Leaving {
-    bytes: usize,
-    connections: HashMap<u64, usize>,
+    allowance: Arc<Allowance>,
+    connections: HashMap<u64, Charge>,
     waiting: HashMap<u64, Waker>,
 }
 
 impl Leaving {
     fn set(&mut self, number: u64, bytes: Option<usize>) {
-        self.bytes = self.bytes + bytes.unwrap_or(0) - self.connections.remove(&number).unwrap_or(0);
-        self.connections.extend(bytes.map(|bytes| (number, bytes)));
-        if self.bytes <= LEAVING_BYTES_MAX && !self.waiting.is_empty() {
+        self.connections.remove(&number);
+        self.connections.extend(bytes.map(|bytes| (number, self.allowance.charge(bytes))));
+        if self.allowance.excess_bytes() == 0 && !self.waiting.is_empty() {
             self.waiting.drain().for_each(|(_, waker)| waker.wake());
         }
     }
 }
 
-#[derive(Default)]
 struct Room {
-    bytes: usize,
+    allowance: Arc<Allowance>,
     holdings: HashMap<Holder, Holding>,
 }
 
-#[derive(Default)]
 struct Holding {
-    bytes: usize,
+    part: Arc<Allowance>,
     connections: HashMap<u64, Occupant>,
 }
 
 struct Occupant {
-    bytes: usize,
+    held: Charge,
     eviction: Arc<Eviction>,
 }
 
@@ -93,30 +107,26 @@ struct Eviction {
 }
 
 impl Room {
-    fn enter(&mut self, holder: Holder, number: u64, occupant: Occupant) {
-        let holding = self.holdings.entry(holder).or_default();
-        self.bytes += occupant.bytes;
-        holding.bytes += occupant.bytes;
-        holding.connections.insert(number, occupant);
+    fn enter(&mut self, holder: Holder, number: u64, bytes: usize, eviction: Arc<Eviction>) {
+        let new = || Holding { part: self.allowance.part(), connections: HashMap::new() };
+        let holding = self.holdings.entry(holder).or_insert_with(new);
+        holding.connections.insert(number, Occupant { held: holding.part.charge(bytes), eviction });
     }
 
     fn change(&mut self, holder: Holder, number: u64, bytes: isize) -> Option<()> {
-        let holding = self.holdings.get_mut(&holder)?;
-        for sum in [&mut holding.connections.get_mut(&number)?.bytes, &mut holding.bytes, &mut self.bytes] {
-            *sum = sum.saturating_add_signed(bytes);
-        }
+        let held = &mut self.holdings.get_mut(&holder)?.connections.get_mut(&number)?.held;
+        held.set(held.bytes().saturating_add_signed(bytes));
         Some(())
     }
 
-    fn leave(&mut self, holder: Holder, number: u64) -> Option<Occupant> {
+    /// The bytes that it held, which no longer count here.
+    fn leave(&mut self, holder: Holder, number: u64) -> Option<(usize, Arc<Eviction>)> {
         let holding = self.holdings.get_mut(&holder)?;
-        let occupant = holding.connections.remove(&number)?;
-        self.bytes -= occupant.bytes;
-        holding.bytes -= occupant.bytes;
+        let Occupant { held, eviction } = holding.connections.remove(&number)?;
         if holding.connections.is_empty() {
             self.holdings.remove(&holder);
         }
-        Some(occupant)
+        Some((held.bytes(), eviction))
     }
 
     fn count(&self) -> usize {
@@ -130,45 +140,47 @@ impl Room {
         holding
             .connections
             .iter()
-            .min_by_key(|(number, its)| (its.bytes, **number))
+            .min_by_key(|(number, its)| (its.held.bytes(), **number))
             .map(|(number, _)| *number)
     }
 
     /// The largest connection of the largest holder. Among equals it is an old one, so a newcomer gets its turn.
     fn greediest(&self) -> Option<u64> {
         let age = |number: &u64| u64::MAX - number;
-        let holding =
-            self.holdings.values().max_by_key(|its| (its.bytes, its.connections.keys().next().map(age)))?;
+        let holding = self
+            .holdings
+            .values()
+            .max_by_key(|its| (its.part.held_bytes(), its.connections.keys().next().map(age)))?;
         holding
             .connections
             .iter()
-            .max_by_key(|(number, its)| (its.bytes, age(number)))
+            .max_by_key(|(number, its)| (its.held.bytes(), age(number)))
             .map(|(number, _)| *number)
     }
 }
 
 impl Both {
-    fn room_of(&mut self, holder: Holder) -> (&mut Room, usize) {
+    fn room_of(&mut self, holder: Holder) -> &mut Room {
         match holder {
-            Holder::Stranger(_) => (&mut self.strangers, STRANGERS_BYTES_MAX),
-            Holder::Caller(_) => (&mut self.callers, CALLERS_BYTES_MAX),
+            Holder::Stranger(_) => &mut self.strangers,
+            Holder::Caller(_) => &mut self.callers,
         }
     }
 
-    fn enter(&mut self, holder: Holder, number: u64, occupant: Occupant) {
+    fn enter(&mut self, holder: Holder, number: u64, bytes: usize, eviction: Arc<Eviction>) {
         self.holders.insert(number, holder);
-        self.room_of(holder).0.enter(holder, number, occupant);
+        self.room_of(holder).enter(holder, number, bytes, eviction);
         self.enforce(holder);
     }
 
-    fn leave(&mut self, number: u64) -> Option<Occupant> {
+    fn leave(&mut self, number: u64) -> Option<(usize, Arc<Eviction>)> {
         let holder = self.holders.remove(&number)?;
-        self.room_of(holder).0.leave(holder, number)
+        self.room_of(holder).leave(holder, number)
     }
 
     fn evict(&mut self, number: u64) {
         let is_strangers = matches!(self.holders.get(&number), Some(Holder::Stranger(_)));
-        if let Some(Occupant { bytes, eviction }) = self.leave(number) {
+        if let Some((bytes, eviction)) = self.leave(number) {
             self.leaving.set(number, is_strangers.then_some(bytes));
             eviction.has_come.store(true, Ordering::Relaxed);
             eviction.notice.notify_one();
@@ -176,8 +188,8 @@ impl Both {
     }
 
     fn enforce(&mut self, grown: Holder) {
-        while let (room, bytes_max) = self.room_of(grown)
-            && room.bytes > bytes_max
+        while let room = self.room_of(grown)
+            && room.allowance.excess_bytes() > 0
             && let Some(number) = room.greediest()
         {
             self.evict(number);
@@ -189,7 +201,7 @@ impl Rooms {
     pub fn admit(&self, holder: Holder) -> Place {
         let (both, eviction) = (&mut *self.0.lock(), Arc::new(Eviction::default()));
         both.admitted += 1;
-        both.enter(holder, both.admitted, Occupant { bytes: CONNECTION_BYTES, eviction: eviction.clone() });
+        both.enter(holder, both.admitted, CONNECTION_BYTES, eviction.clone());
         Place { rooms: self.clone(), number: both.admitted, eviction }
     }
 
@@ -228,10 +240,10 @@ impl Place {
     pub fn change(&self, bytes: isize) {
         let both = &mut *self.rooms.0.lock();
         if let Some(holder) = both.holders.get(&self.number).copied() {
-            both.room_of(holder).0.change(holder, self.number, bytes);
+            both.room_of(holder).change(holder, self.number, bytes);
             both.enforce(holder);
         } else if let Some(held) = both.leaving.connections.get(&self.number) {
-            both.leaving.set(self.number, Some(held.saturating_add_signed(bytes)));
+            both.leaving.set(self.number, Some(held.bytes().saturating_add_signed(bytes)));
         }
     }
 
@@ -242,7 +254,7 @@ impl Place {
     /// It is ready unless evicted strangers still hold much.
     pub fn poll_cleared(&self, context: &Context) -> Poll<()> {
         let leaving = &mut self.rooms.0.lock().leaving;
-        if leaving.bytes <= LEAVING_BYTES_MAX {
+        if leaving.allowance.excess_bytes() == 0 {
             return Poll::Ready(());
         }
         leaving.waiting.insert(self.number, context.waker().clone());
@@ -251,8 +263,8 @@ impl Place {
 
     pub fn hand_to(&self, holder: Holder) {
         let both = &mut *self.rooms.0.lock();
-        if let Some(occupant) = both.leave(self.number) {
-            both.enter(holder, self.number, occupant);
+        if let Some((bytes, eviction)) = both.leave(self.number) {
+            both.enter(holder, self.number, bytes, eviction);
         }
     }
 
@@ -294,7 +306,8 @@ mod tests {
             assert_eq!((evicted(&kept), evicted(&many)), (0, 93));
             drop((kept, many));
             let both = rooms.0.lock();
-            assert_eq!((both.strangers.bytes, both.callers.bytes, both.leaving.bytes), (0, 0, 0));
+            let counts = [&both.strangers.allowance, &both.callers.allowance, &both.leaving.allowance];
+            assert_eq!(counts.map(|its| its.held_bytes()), [0; 3]);
         }
     }
 }

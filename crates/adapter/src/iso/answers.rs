@@ -78,9 +78,11 @@ impl Adapter {
                     })
                     .await?
                 }
-                false => {
-                    filed.into_iter().filter(|its| its.stands(&self.client)).map(|its| its.booked).collect()
-                }
+                false => filed
+                    .into_iter()
+                    .filter(|its| its.is_canonical(&self.client))
+                    .map(|its| its.booked)
+                    .collect(),
             };
             for booked in holds {
                 if self.find_own(caller, booked.line.transfer.to).await?.is_some() {

@@ -91,7 +91,8 @@ impl Adapter {
             let parties = Party::of(&booked.line.transfer);
             mention.fits(&booked.line, identity)
                 && (mention.is_payees(directory, parties)
-                    || self.has_letter(booked) && !parties.iter().all(|party| directory.lists(party.account)))
+                    || self.has_inbox_message(booked)
+                        && !parties.iter().all(|party| directory.lists(party.account)))
         };
         let Lines { mut sent, came, .. } =
             self.lines_of(caller, mention, identities, is_sent, may_have_come).await?;
@@ -111,8 +112,8 @@ impl Adapter {
         Ok(Some(payment))
     }
 
-    /// It only narrows a search, so a failure counts as a letter, and shows when that is read.
-    fn has_letter(&self, booked: &Booked) -> bool {
+    /// It only narrows a search, so a failure counts as an inbox message, and shows when that is read.
+    fn has_inbox_message(&self, booked: &Booked) -> bool {
         booked.has_message() && self.iso.inbox.has(booked) != Ok(false)
     }
 

@@ -1,7 +1,7 @@
 //! The messages that other banks have sent. The chain does not have them, so each is synced before its sender is answered.
 //!
-//! A letter's number is the microsecond of its arrival, and a cursor is the number of a letter. No other database has that
-//! number, unless it is a copy with the same earlier letters. So a cursor is good here exactly if its letter is here.
+//! An inbox message's number is the microsecond of its arrival, and a cursor is the number of a message. No other database has that
+//! number, unless it is a copy with the same earlier inbox messages. So a cursor is good here exactly if its inbox message is here.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -15,10 +15,10 @@ use switchyard_types::{AccountId, GenerationMark, GenerationPlace, Height, Line,
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use super::canonical::Proved;
 use super::mirror::LIST_BYTES_AMPLE;
-use super::reminders::needs_letter;
+use super::reminders::needs_inbox_message;
 use super::search::CANDIDATES_MAX;
-use super::standing::Proved;
 use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::database::{self, Ages, Readers, Writer, decode};
@@ -45,32 +45,32 @@ const _: () = assert!(size_of::<GenerationMark>() == 8, "`by_booked` skips a lin
 const LAST_NUMBER: &str = "SELECT coalesce(max(number), 0) FROM letters";
 const STORED: &str =
     "SELECT number, line, message, header, transaction_id FROM letters LEFT JOIN details USING (number)";
-/// A page looks at so many of all callers' letters.
-const PAGE_LETTERS_MAX: usize = 500;
-/// Each commit drops up to this many old letters more than it adds.
-const PRUNING_LEAD_LETTERS: usize = 100;
+/// A page looks at so many of all callers' inbox messages.
+const PAGE_INBOX_MESSAGES_MAX: usize = 500;
+/// Each commit drops up to this many old messages more than it adds.
+const PRUNING_LEAD_INBOX_MESSAGES: usize = 100;
 /// Each note of the comparison's progress drops up to this many missing lines that the index no longer has.
 const PRUNED_MISSING_MAX: u32 = 10_000;
 /// While the clock is behind the numbers, each run skips up to this many. Two copies of a database then share no new number.
 const NUMBERS_SKIPPED_MAX: i64 = 1 << 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Letter {
+pub struct InboxMessage {
     pub proved: Proved,
     pub message: String,
     /// The `AppHdr` of its envelope.
     pub header: Option<String>,
 }
 
-/// All that the inbox has of a letter.
+/// All that the inbox has of a message.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Stored {
     pub number: i64,
-    pub letter: Letter,
+    pub inbox_message: InboxMessage,
     pub transaction_id: Option<String>,
 }
 
-/// Up to this block, each line that needs a letter has one or has been listed as missing.
+/// Up to this block, each line that needs a message has one or has been listed as missing.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Compared {
     pub generation: GenerationMark,
@@ -81,7 +81,7 @@ pub struct Compared {
 #[derive(Clone, Copy)]
 pub struct Queue {
     pub from: AccountId,
-    /// They were so old at their first comparison that their letters may have come, and have been dropped.
+    /// They were so old at their first comparison that their messages may have come, and have been dropped.
     pub is_uncertain: bool,
 }
 
@@ -93,12 +93,12 @@ impl Queue {
 
 pub enum Change {
     /// With the `TxId` of a hold that also has a UETR.
-    Add(Box<Letter>, Option<String>),
-    /// Another inbox's letters after the one with this number. They are added only if that is still the last here.
+    Add(Box<InboxMessage>, Option<String>),
+    /// Another inbox's messages after the one with this number. They are added only if that is still the last here.
     Append(i64, Vec<Stored>),
-    /// Another inbox has taken these letters. They are dropped only if they are still the last here.
+    /// Another inbox has taken these messages. They are dropped only if they are still the last here.
     Drop(RangeInclusive<i64>),
-    /// The comparison has come this far, and has found these further lines without letters.
+    /// The comparison has come this far, and has found these further lines without inbox messages.
     Compared(Compared, Vec<Proved>),
     NoLongerMissing(i64),
     /// The index begins after this block.
@@ -142,7 +142,7 @@ impl Inbox {
         written
     }
 
-    /// The last block that has been [compared](Compared) and still stands.
+    /// The last block that has been [compared](Compared) and is still canonical.
     pub fn compared(&self, client: &Client) -> Result<Height> {
         let noted = self.readers.query("SELECT place FROM compared", [], |row| decode(row, 0))?.pop();
         let Some(Compared { generation, height }) = noted else { return Ok(Height(0)) };
@@ -166,7 +166,7 @@ impl Inbox {
     pub fn missing_after(&self, number: i64) -> Result<Vec<(i64, Proved, bool)>> {
         let sql = "SELECT number, line, payer >> 32 FROM missing WHERE number > ? ORDER BY number LIMIT ?";
         let read = |row: &rusqlite::Row| Ok((row.get(0)?, decode(row, 1)?, row.get(2)?));
-        Ok(self.readers.query(sql, [number, PAGE_LETTERS_MAX as i64], read)?)
+        Ok(self.readers.query(sql, [number, PAGE_INBOX_MESSAGES_MAX as i64], read)?)
     }
 
     pub fn has(&self, booked: &Booked) -> Result<bool> {
@@ -196,7 +196,7 @@ impl Inbox {
         self.writer.commits.clone()
     }
 
-    /// Whether the letter with this number is that of the line.
+    /// Whether the inbox message with this number is that of the line.
     pub fn has_as(&self, number: i64, booked: &Booked) -> Result<bool> {
         let found = self
             .readers
@@ -208,57 +208,63 @@ impl Inbox {
         self.stored(&format!("{STORED} WHERE number > ? ORDER BY number"), number)
     }
 
-    /// Some of the last letters, from the newest back.
+    /// Some of the last messages, from the newest back.
     pub fn newest(&self) -> Result<Vec<Stored>> {
         self.stored(&format!("{STORED} WHERE number > ? ORDER BY number DESC"), 0)
     }
 
     fn stored(&self, sql: &str, after: i64) -> Result<Vec<Stored>> {
         Ok(self.readers.query_up_to(LIST_BYTES_AMPLE, sql, [after], |row| {
-            let letter = Letter { proved: decode(row, 1)?, message: row.get(2)?, header: row.get(3)? };
+            let inbox_message =
+                InboxMessage { proved: decode(row, 1)?, message: row.get(2)?, header: row.get(3)? };
             let id = row.get_ref(4)?.as_blob_or_null()?.map(|_| decode::<(AccountId, String)>(row, 4));
-            Ok(Stored { number: row.get(0)?, letter, transaction_id: id.transpose()?.map(|(_, id)| id) })
+            Ok(Stored {
+                number: row.get(0)?,
+                inbox_message,
+                transaction_id: id.transpose()?.map(|(_, id)| id),
+            })
         })?)
     }
 
-    /// The cursor after all letters.
+    /// The cursor after all messages.
     pub fn end(&self) -> Result<i64> {
         Ok(self.readers.query(LAST_NUMBER, [], |row| row.get(0))?.remove(0))
     }
 
-    /// A `cursor` that is not of this database says nothing of which letters have been read, so its reader begins again.
+    /// A `cursor` that is not of this database says nothing of which messages have been read, so its reader begins again.
     pub fn resume(&self, cursor: i64) -> Result<i64> {
         let sql = "SELECT number FROM letters WHERE number = ?";
         Ok(self.readers.query(sql, [cursor], |row| row.get(0))?.pop().unwrap_or(0))
     }
 
-    /// The caller's next letters after the one with this number, and the number to go on from. It waits for one until the
+    /// The caller's next messages after the one with this number, and the number to go on from. It waits for one until the
     /// `deadline`. Their payments may have been undone.
     pub async fn page(
         &self,
         caller: &Caller,
         mut after: i64,
         deadline: Instant,
-    ) -> Result<(Vec<Letter>, i64)> {
+    ) -> Result<(Vec<InboxMessage>, i64)> {
         let mut commits = self.writer.commits.clone();
         loop {
             commits.mark_unchanged();
             let sql =
                 "SELECT number, payee, line, message, header FROM letters LEFT JOIN details USING (number)
                        WHERE number > ? ORDER BY number LIMIT ?";
-            let seen = self.readers.query(sql, [after, PAGE_LETTERS_MAX as i64], |row| {
+            let seen = self.readers.query(sql, [after, PAGE_INBOX_MESSAGES_MAX as i64], |row| {
                 after = row.get(0)?;
-                let letter =
-                    || Ok(Letter { proved: decode(row, 2)?, message: row.get(3)?, header: row.get(4)? });
-                caller.lists(AccountId(row.get(1)?)).then(letter).transpose()
+                let inbox_message = || {
+                    Ok(InboxMessage { proved: decode(row, 2)?, message: row.get(3)?, header: row.get(4)? })
+                };
+                caller.lists(AccountId(row.get(1)?)).then(inbox_message).transpose()
             })?;
-            let is_end = seen.len() < PAGE_LETTERS_MAX;
-            let letters = Vec::from_iter(seen.into_iter().flatten());
-            if !letters.is_empty()
+            let is_end = seen.len() < PAGE_INBOX_MESSAGES_MAX;
+            let inbox_messages = Vec::from_iter(seen.into_iter().flatten());
+            if !inbox_messages.is_empty()
                 || is_end
                     && (Instant::now() >= deadline || timeout_at(deadline, commits.changed()).await.is_err())
             {
-                return Ok((letters, after));
+                return Ok((inbox_messages, after));
             }
             tokio::task::yield_now().await;
         }
@@ -266,13 +272,13 @@ impl Inbox {
 }
 
 struct Store {
-    /// Every new letter gets a higher one.
+    /// Every new inbox message gets a higher one.
     number: i64,
     keeping: Duration,
     ages: Ages,
 }
 
-/// The number to go on from, if another database may have the same letters up to the `last`.
+/// The number to go on from, if another database may have the same messages up to the `last`.
 fn apart_from(last: i64) -> i64 {
     last + if last >= now().0 as i64 { rand::random_range(0..NUMBERS_SKIPPED_MAX) } else { 0 }
 }
@@ -290,20 +296,20 @@ impl Store {
         let (mut block_time, mut added) = (None, 0);
         for change in changes {
             match change {
-                Change::Add(letter, transaction_id) => {
+                Change::Add(inbox_message, transaction_id) => {
                     self.number = (self.number + 1).max(now().0 as i64);
-                    add(transaction, self.number, letter, transaction_id.as_deref())?;
-                    (block_time, added) = (Some(letter.proved.booked.time), added + 1);
+                    add(transaction, self.number, inbox_message, transaction_id.as_deref())?;
+                    (block_time, added) = (Some(inbox_message.proved.booked.time), added + 1);
                 }
                 Change::Append(after, all) if last_number(transaction)? == *after => {
-                    for Stored { number, letter, transaction_id } in all {
-                        add(transaction, *number, letter, transaction_id.as_deref())?;
-                        (block_time, added) = (Some(letter.proved.booked.time), added + 1);
+                    for Stored { number, inbox_message, transaction_id } in all {
+                        add(transaction, *number, inbox_message, transaction_id.as_deref())?;
+                        (block_time, added) = (Some(inbox_message.proved.booked.time), added + 1);
                     }
                     self.number = apart_from(last_number(transaction)?);
                 }
                 Change::Drop(numbers) if last_number(transaction)? == *numbers.end() => {
-                    drop_letters(transaction, *numbers.start())?
+                    drop_inbox_messages(transaction, *numbers.start())?
                 }
                 Change::Append(..) | Change::Drop(_) => {}
                 Change::Compared(compared, missing) => {
@@ -318,17 +324,17 @@ impl Store {
             }
         }
         let Some(block_time) = block_time else { return Ok(()) };
-        self.prune(transaction, time::ago(self.keeping, block_time), added + PRUNING_LEAD_LETTERS)
+        self.prune(transaction, time::ago(self.keeping, block_time), added + PRUNING_LEAD_INBOX_MESSAGES)
     }
 
-    /// Each new letter drops those that are `keep_days` older. A line that is listed already keeps its queue.
+    /// Each new message drops those that are `keep_days` older. A line that is listed already keeps its queue.
     fn list(&self, transaction: &Transaction, missing: &[Proved]) -> rusqlite::Result<()> {
         let newest = last_number(transaction)?;
         let kept_from = time::ago(self.keeping, Timestamp(newest as u64));
         missing.iter().try_for_each(|proved| list(transaction, proved, proved.booked.time < kept_from))
     }
 
-    /// Drops some letters that have come before `keep_from`, if they are old by the adapter's running time too.
+    /// Drops some inbox messages that have come before `keep_from`, if they are old by the adapter's running time too.
     fn prune(
         &mut self,
         transaction: &Transaction,
@@ -349,7 +355,7 @@ impl Store {
 fn add(
     transaction: &Transaction,
     number: i64,
-    Letter { proved, message, header }: &Letter,
+    InboxMessage { proved, message, header }: &InboxMessage,
     transaction_id: Option<&str>,
 ) -> rusqlite::Result<()> {
     let Line { transfer, detail } = &proved.booked.line;
@@ -362,13 +368,16 @@ fn add(
 }
 
 /// They count as missing, since the adapter may be promoted before it has them back.
-fn drop_letters(transaction: &Transaction, first: i64) -> rusqlite::Result<()> {
+fn drop_inbox_messages(transaction: &Transaction, first: i64) -> rusqlite::Result<()> {
     let dropped: Vec<Proved> = transaction
         .prepare_cached("DELETE FROM letters WHERE number >= ? RETURNING line")?
         .query_map([first], |row| decode(row, 0))?
         .collect::<Result<_, _>>()?;
     run(transaction, "DELETE FROM details WHERE number >= ?", &[&first])?;
-    dropped.iter().filter(|its| needs_letter(&its.booked)).try_for_each(|its| list(transaction, its, false))
+    dropped
+        .iter()
+        .filter(|its| needs_inbox_message(&its.booked))
+        .try_for_each(|its| list(transaction, its, false))
 }
 
 fn list(transaction: &Transaction, proved: &Proved, is_uncertain: bool) -> rusqlite::Result<()> {

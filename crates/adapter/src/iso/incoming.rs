@@ -7,12 +7,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use switchyard_iso20022::message::Instruction;
-use switchyard_types::*;
+use switchyard_types::{Digest, Finality, Height, Transfer, Verified};
 
-use super::inbox::{Change, Letter};
+use super::canonical::{Proved, generation_at};
+use super::inbox::{Change, InboxMessage};
 use super::keys::SummaryKeys;
 use super::outgoing::InstructionLine;
-use super::standing::{Proved, generation_at};
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::proof::Proof;
@@ -73,7 +73,7 @@ impl Adapter {
     async fn take_in(&self, proved: &Proved, salt: [u8; 32], message: String) -> Result<()> {
         let (booked, anyone) = (&proved.booked, &Caller::of_all_accounts());
         self.require_active()?;
-        require!(proved.stands(&self.client), Forbidden, "a recovery has undone this payment");
+        require!(proved.is_canonical(&self.client), Forbidden, "a recovery has undone this payment");
         require!(booked.outcome.is_success(), Forbidden, "the ledger has refused this payment");
         self.own(anyone, booked.line.transfer.to).await?;
         let instruction = self.iso.for_peers.instruction(message.clone()).await?;
@@ -133,7 +133,7 @@ impl Adapter {
         if booked.placed_hold().is_some()
             && filed.iter().chain(&self.index.candidates(tag, is_rival)?).any(is_rival)
         {
-            let standing = self.read_fresh(|index| index.candidates(tag, is_rival)).await?;
+            let canonical = self.read_fresh(|index| index.candidates(tag, is_rival)).await?;
             let is_first = |other: &Booked| {
                 filed.contains(other) || (other.height, other.index) < (booked.height, booked.index)
             };
@@ -145,18 +145,21 @@ impl Adapter {
             };
             let is_changed = filed.iter().any(|other| is_rival(other) && !is_unchanged(other));
             require!(
-                !is_changed && !standing.iter().any(|other| is_rival(other) && is_first(other)),
+                !is_changed && !canonical.iter().any(|other| is_rival(other) && is_first(other)),
                 Conflict,
                 "another payment has this UETR"
             );
         }
         let (header, ids) = (instruction.frame.application_header.clone(), &instruction.ids);
-        let letter = Letter { proved: proved.clone(), message: instruction.alone(), header };
+        let inbox_message = InboxMessage { proved: proved.clone(), message: instruction.alone(), header };
         let has_both = booked.placed_hold().is_some() && ids.uetr.is_some() && !ids.transaction.is_empty();
-        self.iso.inbox.change(Change::Add(letter.into(), has_both.then(|| ids.transaction.clone()))).await
+        self.iso
+            .inbox
+            .change(Change::Add(inbox_message.into(), has_both.then(|| ids.transaction.clone())))
+            .await
     }
 
-    /// An adapter that has just started knows of none, and so cannot tell which of its letters stand.
+    /// An adapter that has just started knows of none, and so cannot tell which of its inbox messages are canonical.
     pub(super) async fn hear_of_recoveries(&self) -> Result<()> {
         if self.client.height_seen() == Height(0) {
             Box::pin(self.client.latest_header()).await?;

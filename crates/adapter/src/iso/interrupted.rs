@@ -1,15 +1,15 @@
 //! A pacs.008 whose hold has outlasted a recovery, and has then expired.
 //!
-//! A loss may have undone its accept, so its letter leaves the inbox. Its key stays used, since any adapter may have called the
+//! A rollback may have undone its accept, so its message leaves the inbox. Its key stays used, since any adapter may have called the
 //! payment rejected, and the bank may then have replaced it.
 
 use foldhash::HashSet;
 use switchyard_types::{HoldId, HoldState};
 use tokio::time::timeout;
 
-use super::inbox::Letter;
+use super::canonical::generation_at;
+use super::inbox::InboxMessage;
 use super::outgoing::DELIVERY_WAIT;
-use super::standing::generation_at;
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::payment::Payment;
@@ -24,10 +24,13 @@ impl Adapter {
         first.has_message() && end.as_ref().is_some_and(has_expired_later)
     }
 
-    /// The interrupted holds of these standing `letters`. It gives none if the index is far behind, which must not stop the inbox.
-    pub(super) async fn interrupted_among(&self, letters: &[Letter]) -> HashSet<HoldId> {
+    /// The interrupted holds of these canonical `inbox_messages`. It gives none if the index is far behind, which must not stop the inbox.
+    pub(super) async fn interrupted_among(&self, inbox_messages: &[InboxMessage]) -> HashSet<HoldId> {
         let present = self.client.generation().mark();
-        let earlier = letters.iter().map(|letter| &letter.proved).filter(|its| its.generation != present);
+        let earlier = inbox_messages
+            .iter()
+            .map(|inbox_message| &inbox_message.proved)
+            .filter(|its| its.generation != present);
         let holds = Vec::from_iter(earlier.filter_map(|its| Some((its.booked.hold?, &its.booked))));
         let read = |index: &Index| {
             let mut interrupted = HashSet::default();

@@ -4,7 +4,7 @@
 //! nobody else can read or supply anything, and it takes no setting. No payment waits for a standby, or rests on what it has copied.
 //!
 //! A standby's inbox is the start of the other's, with the same numbers, so a bank's cursor stays good after a promotion. One that
-//! has paid before may end in letters that its successor lacks. It hands those over, and only then drops them.
+//! has paid before may end in inbox messages that its successor lacks. It hands those over, and only then drops them.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -30,7 +30,7 @@ use crate::service::Adapter;
 use crate::tag::Tag;
 use crate::time;
 
-/// A list of letters or of sent messages ends with the row that takes it past so many bytes.
+/// A list of inbox messages or of sent messages ends with the row that takes it past so many bytes.
 pub const LIST_BYTES_AMPLE: usize = 1 << 20;
 /// With those two, and 3.2 MiB of notices.
 const PAGE_BYTES_MAX: usize = 8 << 20;
@@ -45,14 +45,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The last row that the standby has of each of the other's databases.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Place {
-    letter: i64,
+    inbox_message: i64,
     sent: (Digest, Timestamp),
     notice: notices::Cursor,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Page {
-    letters: Vec<Stored>,
+    inbox_messages: Vec<Stored>,
     sent: Vec<Sent>,
     notices: Vec<notices::Row>,
 }
@@ -67,9 +67,9 @@ enum Question {
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Answer {
     Next(Page),
-    /// The inbox has no letter with that number.
+    /// The inbox has no message with that number.
     Diverged,
-    /// With the last of those letters' numbers that the inbox had, or 0.
+    /// With the last of those messages' numbers that the inbox had, or 0.
     Taken(i64),
 }
 
@@ -104,7 +104,7 @@ impl Cipher {
 
 impl Page {
     fn is_empty(&self) -> bool {
-        self.letters.is_empty() && self.sent.is_empty() && self.notices.is_empty()
+        self.inbox_messages.is_empty() && self.sent.is_empty() && self.notices.is_empty()
     }
 }
 
@@ -116,7 +116,7 @@ pub async fn answer_standby(State(adapter): Shared, request: Request) -> Result<
     adapter.require_active()?;
     let answer = match question {
         Question::After(place) => adapter.page_after(place).await?,
-        // The task keeps its claims until the letters are stored, even if the standby hangs up.
+        // The task keeps its claims until the inbox messages are stored, even if the standby hangs up.
         Question::Take(page) => {
             tokio::spawn(async move { adapter.take_over(page).await }).await.expect("a task has panicked")?
         }
@@ -132,14 +132,15 @@ impl Adapter {
 
     async fn page_after(&self, place: Place) -> Result<Answer> {
         let (inbox, outbox, notices) = (&self.iso.inbox, &self.iso.outbox, &self.iso.notices.store);
-        if inbox.resume(place.letter)? != place.letter {
+        if inbox.resume(place.inbox_message)? != place.inbox_message {
             return Ok(Answer::Diverged);
         }
         let mut commits = [inbox.commits(), outbox.commits(), notices.commits()];
         commits.iter_mut().for_each(|its| its.mark_unchanged());
         let read = || -> Result<Page> {
-            let (letters, sent) = (inbox.stored_after(place.letter)?, outbox.after(place.sent)?);
-            Ok(Page { letters, sent, notices: notices.page(None, place.notice)? })
+            let (inbox_messages, sent) =
+                (inbox.stored_after(place.inbox_message)?, outbox.after(place.sent)?);
+            Ok(Page { inbox_messages, sent, notices: notices.page(None, place.notice)? })
         };
         let page = block_in_place(read)?;
         if !page.is_empty() {
@@ -150,18 +151,18 @@ impl Adapter {
         block_in_place(read).map(Answer::Next)
     }
 
-    async fn take_over(self: &Arc<Self>, Page { letters, sent, mut notices }: Page) -> Result<Answer> {
+    async fn take_over(self: &Arc<Self>, Page { inbox_messages, sent, mut notices }: Page) -> Result<Answer> {
         let (inbox, mut shared) = (&self.iso.inbox, 0);
-        // This inbox may have dropped an older letter, and its bank would take it for a new one.
+        // This inbox may have dropped an older message, and its bank would take it for a new one.
         let kept_from = time::ago(self.config.keeping(), self.coverage.borrow().block_time);
-        for stored in letters {
-            let booked = &stored.letter.proved.booked;
+        for stored in inbox_messages {
+            let booked = &stored.inbox_message.proved.booked;
             let tag = Tag(booked.line.detail.tag.unwrap_or_default());
             let _claim = self.claims.take(Subject::Delivery(tag)).await?;
             if inbox.has_as(stored.number, booked)? {
                 shared = stored.number.max(shared);
             } else if booked.time >= kept_from && !inbox.has(booked)? {
-                inbox.change(Change::Add(stored.letter.into(), stored.transaction_id)).await?;
+                inbox.change(Change::Add(stored.inbox_message.into(), stored.transaction_id)).await?;
             }
         }
         notices.retain(|row| !self.iso.notices.store.may_have_dropped(row));
@@ -239,7 +240,7 @@ impl Adapter {
     fn source_at(&self, courier: Arc<Courier>) -> Result<Source> {
         let own_sent = self.iso.outbox.newest()?;
         let sent = own_sent.first().map_or((Digest::ZERO, Timestamp(0)), |its| (its.digest, its.time));
-        let place = Place { letter: 0, sent, notice: Default::default() };
+        let place = Place { inbox_message: 0, sent, notice: Default::default() };
         Ok(Source { courier, place, own_sent, own_notices: Some(Default::default()) })
     }
 
@@ -252,21 +253,21 @@ impl Adapter {
             self.ask_source(courier, Question::Take(Page { notices, ..Page::default() })).await?;
             *own_notices = last;
         }
-        place.letter = inbox.end()?;
+        place.inbox_message = inbox.end()?;
         let Answer::Next(page) = self.ask_source(courier, Question::After(*place)).await? else {
-            return self.hand_letters_over(courier).await.map(|()| false);
+            return self.hand_inbox_messages_over(courier).await.map(|()| false);
         };
         let is_level = page.notices.is_empty() && encode(&page).len() < LIST_BYTES_AMPLE / 2;
-        let Page { letters, sent, notices } = page;
+        let Page { inbox_messages, sent, notices } = page;
         let last = (sent.last().map(|its| (its.digest, its.time)), notices.last().map(|row| row.place));
-        let copy_letters = async {
-            if letters.is_empty() {
+        let copy_inbox_messages = async {
+            if inbox_messages.is_empty() {
                 Ok(())
             } else {
-                inbox.change(Change::Append(place.letter, letters)).await
+                inbox.change(Change::Append(place.inbox_message, inbox_messages)).await
             }
         };
-        tokio::try_join!(copy_letters, self.store_copies(sent, notices))?;
+        tokio::try_join!(copy_inbox_messages, self.store_copies(sent, notices))?;
         (place.sent, place.notice) = (last.0.unwrap_or(place.sent), last.1.unwrap_or(place.notice));
         if is_level && !own_sent.is_empty() {
             self.ask_source(courier, Question::Take(Page { sent: own_sent.clone(), ..Page::default() }))
@@ -277,16 +278,17 @@ impl Adapter {
     }
 
     /// Some of the newest.
-    async fn hand_letters_over(&self, courier: &Courier) -> Result<()> {
-        let mut letters = self.iso.inbox.newest()?;
-        letters.reverse();
-        let Some((first, last)) = letters.first().zip(letters.last()).map(|(a, b)| (a.number, b.number))
+    async fn hand_inbox_messages_over(&self, courier: &Courier) -> Result<()> {
+        let mut inbox_messages = self.iso.inbox.newest()?;
+        inbox_messages.reverse();
+        let Some((first, last)) =
+            inbox_messages.first().zip(inbox_messages.last()).map(|(a, b)| (a.number, b.number))
         else {
             return Ok(());
         };
-        match self.ask_source(courier, Question::Take(Page { letters, ..Page::default() })).await? {
+        match self.ask_source(courier, Question::Take(Page { inbox_messages, ..Page::default() })).await? {
             Answer::Taken(shared) => self.iso.inbox.change(Change::Drop(first.max(shared + 1)..=last)).await,
-            _ => Err(Kind::Unavailable.because("the other adapter has not taken the letters")),
+            _ => Err(Kind::Unavailable.because("the other adapter has not taken the inbox messages")),
         }
     }
 

@@ -4,16 +4,17 @@
 mod agreement;
 mod answers;
 mod camt;
+mod canonical;
 mod conditions;
 mod courier;
 mod decoder;
 mod directory;
 mod enquiries;
 mod inbox;
+mod inbox_routes;
 mod incoming;
 mod interrupted;
 mod keys;
-mod letters;
 mod mirror;
 mod notices;
 mod old_peers;
@@ -29,7 +30,6 @@ mod returns;
 mod routes;
 mod salts;
 mod search;
-mod standing;
 mod status;
 mod turns;
 

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use switchyard_client::{Confirmation, now};
 use switchyard_iso20022::message::{Form, Instruction};
 use switchyard_iso20022::summary::Summary;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Digest, Line, Operation, Timestamp, Transfer, encode};
 use tokio::time::{Instant, timeout};
 
 use super::courier::Courier;
@@ -260,7 +260,7 @@ impl Adapter {
                 });
                 self.monitor.end(Stage::Answer, began);
             }
-            // The payee's inbox may have dropped an older letter, and would take it for a new one.
+            // The payee's inbox may have dropped an older message, and would take it for a new one.
             (State::Settled { .. }, None) if first.height > self.index.span()?.base => {
                 is_undelivered = timeout(DELIVERY_WAIT, deliver).await != Ok(Ok(true))
             }

@@ -104,7 +104,7 @@ impl Adapter {
             && self.iso.directory().knows(booked.line.transfer.from))
     }
 
-    /// A letter goes back to its payer. The copy of a sent message goes to its payee, for which only release 0.8.0 asks.
+    /// An inbox message goes back to its payer. The copy of a sent message goes to its payee, for which only release 0.8.0 asks.
     pub(super) async fn answer_recall(
         &self,
         sender: Holder,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use switchyard_types::*;
+use switchyard_types::{CurrencyId, Generation, Header, Height, Registry, RegistryMark, ValidatorSet};
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 

@@ -1,7 +1,7 @@
 //! Gets back the messages that an inbox lacks, whether they were lost, went to another adapter, or never came.
 //!
 //! The chain shows which messages are due, so the payee compares its index with its inbox. The inbox itself notes how far
-//! that has come, so the note is lost or restored together with the letters. For each missing one, the payee sends its key
+//! that has come, so the note is lost or restored together with the messages. For each missing one, the payee sends its key
 //! to the payer. A reminder needs no credential, since the payer delivers only to the address in its directory.
 
 use std::collections::HashMap;
@@ -14,10 +14,10 @@ use switchyard_types::{Height, Outcome, Timestamp};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::canonical::Proved;
 use super::courier::Courier;
 use super::inbox::{Change, Compared, Queue};
 use super::outgoing::DELIVERY_WAIT;
-use super::standing::Proved;
 use crate::books::booked::Booked;
 use crate::config::{DAY, HISTORY_DAYS};
 use crate::http::Holder;
@@ -77,7 +77,7 @@ impl Adapter {
         }
     }
 
-    /// Goes on for one tenure, or while a standby has the letters of the adapter that pays. That one then has little left to
+    /// Goes on for one tenure, or while a standby has the inbox messages of the adapter that pays. That one then has little left to
     /// compare when it is promoted.
     async fn compare(&self) -> Result<()> {
         let tenure = if *self.iso.is_mirrored.borrow() { None } else { Some(self.tenure().await?) };
@@ -96,7 +96,7 @@ impl Adapter {
                 (lines, height) = block_in_place(|| self.index.page(height, tip, PAGE_LINES_AMPLE))?;
                 let mut missing = Vec::new();
                 for booked in lines {
-                    if self.expects_letter(&booked)
+                    if self.expects_inbox_message(&booked)
                         && self.is_members(booked.line.transfer.to).await?
                         && !inbox.has(&booked)?
                     {
@@ -118,9 +118,9 @@ impl Adapter {
     }
 
     /// A customer can give a line a digest too. A mark shows a bank that a newer directory lists.
-    pub(super) fn expects_letter(&self, booked: &Booked) -> bool {
+    pub(super) fn expects_inbox_message(&self, booked: &Booked) -> bool {
         let (directory, transfer) = (&self.iso.directory(), &booked.line.transfer);
-        needs_letter(booked)
+        needs_inbox_message(booked)
             && (mark::is_marked(&booked.id.0)
                 || directory.knows(transfer.from) && directory.knows(transfer.to))
     }
@@ -164,7 +164,7 @@ impl Adapter {
         // An adapter that has been superseded would only have the message sent to its successor.
         self.tenure().await?;
         let (booked, inbox) = (&proved.booked, &self.iso.inbox);
-        if proved.stands(&self.client) && !inbox.has(booked)? {
+        if proved.is_canonical(&self.client) && !inbox.has(booked)? {
             let key = Tag::key_of(&booked.line.detail).expect("a line with a message has a key");
             timeout(2 * DELIVERY_WAIT, courier.remind(key)).await.ok();
             if !inbox.has(booked)? {
@@ -180,7 +180,7 @@ impl Adapter {
         self.tenure().await?;
         drop(self.claims.take(Subject::Key(key)).await?);
         let mut is_delivered = false;
-        for booked in self.index.with_key(key)?.into_iter().filter(needs_letter) {
+        for booked in self.index.with_key(key)?.into_iter().filter(needs_inbox_message) {
             if let Some(digest) = booked.line.detail.digest
                 && self.iso.outbox.message(digest)?.is_some()
             {
@@ -203,6 +203,6 @@ impl Adapter {
 }
 
 /// A hold is left out, since its money goes back unless the payee has read its message and has accepted it.
-pub(super) fn needs_letter(booked: &Booked) -> bool {
+pub(super) fn needs_inbox_message(booked: &Booked) -> bool {
     booked.outcome == Outcome::Settled && booked.has_message()
 }

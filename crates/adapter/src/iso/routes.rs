@@ -29,7 +29,7 @@ use super::notices::routes as notices;
 use super::old_peers::{BICS_PATH, OWNERSHIP_PATH};
 use super::recall::Copy;
 use super::status::{self, Status, StatusOf, Transaction};
-use super::{camt, letters, mirror};
+use super::{camt, inbox_routes, mirror};
 use crate::caller::Caller;
 use crate::http::{BodyRule, Error, Farewell, Holder, Path, Query, Routes, Shared, Visit};
 use crate::json::{Following, Period};
@@ -48,8 +48,8 @@ static RECALL: BodyRule = BodyRule::new(&[DELIVERY_TYPE], 1 << 10);
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(send_message))
-        .routes(routes!(letters::get_inbox))
-        .routes(routes!(letters::get_missing))
+        .routes(routes!(inbox_routes::get_inbox))
+        .routes(routes!(inbox_routes::get_missing))
         .routes(routes!(notices::get_notices))
         .routes(routes!(get_camt_053))
         .routes(routes!(get_camt_054))
@@ -206,7 +206,7 @@ fn sender_of(request: &Request) -> Result<Holder> {
 
 async fn take_delivery(State(adapter): Shared, request: Request) -> Result<StatusCode> {
     let delivery = from_peer(&DELIVERY, request).await?;
-    // The task keeps its claim until the letter is stored, even if the sender hangs up.
+    // The task keeps its claim until the inbox message is stored, even if the sender hangs up.
     let received = spawn(async move { adapter.receive(delivery).await });
     received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
 }

@@ -5,7 +5,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::entries::Entry;
 use crate::books::feed;
-use crate::books::statement::{self as books, Standing};
+use crate::books::statement::{self as books, PeriodBalance};
 use crate::caller::Caller;
 use crate::http::{Error, Json, Path, Query, Shared};
 use crate::problem::Result;
@@ -130,7 +130,7 @@ pub async fn get_statement(
     let part = period.statement(&adapter, &caller, id).await?;
     let next = period.rest(&part);
     let books::Statement { account, unit, opening, closing, rows, .. } = part;
-    let position = |Standing { time, height, money }| Position {
+    let position = |PeriodBalance { time, height, money }| Position {
         time: time::show(time),
         height: height.0,
         balance: unit.show(money.balance),

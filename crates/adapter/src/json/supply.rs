@@ -128,7 +128,7 @@ async fn change(
             },
         )?;
     let LineResult { outcome, height, index, time, scope, repeat, .. } = made.results[0];
-    require!(outcome != Outcome::Paused, Paused, "since a loss, it waits until the members have resumed");
+    require!(outcome != Outcome::Paused, Paused, "since a rollback, it waits until the members have resumed");
     if !outcome.is_success() {
         let is_retried = Box::pin(adapter.client.name_family(job.label(), scope)).await?.is_retried();
         require!(

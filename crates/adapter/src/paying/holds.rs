@@ -1,7 +1,7 @@
 //! Holds by their ids, and a payee's answers. The ledger ends a hold only once, so an answer needs neither key nor tenure.
 
 use switchyard_client::{Error, Hold, HoldAnswer};
-use switchyard_types::*;
+use switchyard_types::{Height, HoldId, HoldState, Line, Operation, Outcome, Timestamp, Transfer};
 
 use crate::books::booked::Booked;
 use crate::books::index::Index;
@@ -142,7 +142,7 @@ impl Adapter {
                 Err(Kind::Frozen.because("the payer or the payee is frozen"))
             }
             (HoldState::Open, Ok(Outcome::Paused)) => Err(Kind::Paused.because(
-"since a loss, it waits until the payer's and the payee's members and the currency's issuer have resumed")),
+"since a rollback, it waits until the payer's and the payee's members and the currency's issuer have resumed")),
             (HoldState::Open, outcome) => {
                 Err(Kind::Unknown.because(format!("the ledger says {}", outcome?.name())))
             }

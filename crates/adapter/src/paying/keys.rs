@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use switchyard_client::{Client, Error, Signer};
-use switchyard_types::*;
+use switchyard_types::{AccountId, PublicKey, SettlementAccount, TestKey, ValidatorId};
 
 use crate::config::Config;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use switchyard_client::{Confirmation, Proofs};
 use switchyard_types::limits::REFERENCE_BYTES_MAX;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Action, Line, Outcome, Timestamp, Transfer};
 
 use super::claims::Subject;
 use super::keys::KeyNumber;

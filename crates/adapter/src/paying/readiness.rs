@@ -133,14 +133,14 @@ impl Adapter {
     fn require_resumed(&self, tenure: &Tenure, latest: &Header) -> Result<()> {
         if let Some(overseer) = latest.registry().awaited {
             return Err(Kind::Paused.because(format!(
-                "all accounts have been suspended since a loss, until the overseer, member {overseer}, runs `switchyard member resume`"
+                "all accounts have been suspended since a rollback, until the overseer, member {overseer}, runs `switchyard member resume`"
             )));
         }
         let registry = self.registry();
         let record = registry.open_record(tenure.institutions.values().min().copied());
         match latest.suspended().contains(record.map_or(self.options.member, |its| its.sponsor)) {
             true => Err(Kind::Paused.because(
-                "this member's accounts have been suspended since a loss, until it runs `switchyard member resume`",
+                "this member's accounts have been suspended since a rollback, until it runs `switchyard member resume`",
             )),
             false => Ok(()),
         }

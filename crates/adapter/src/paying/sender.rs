@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rusqlite::Transaction;
 use switchyard_client::{Cause, Client, Confirmation, Error, FileError, Movement};
-use switchyard_types::*;
+use switchyard_types::{Action, Line, Submission, SubmissionId, Terms, Timestamp, encode};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};

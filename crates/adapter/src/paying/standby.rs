@@ -46,7 +46,7 @@ fn behind() -> Problem {
 }
 
 impl Adapter {
-    /// The bank reads the inbox of the adapter that pays, so a letter that any other took would reach nobody.
+    /// The bank reads the inbox of the adapter that pays, so a message that any other took would reach nobody.
     pub fn require_active(&self) -> Result<()> {
         self.phase.borrow().awaits_promotion().cloned().map_or(Ok(()), Err)
     }

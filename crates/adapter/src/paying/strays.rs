@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use switchyard_types::*;
+use switchyard_types::{AccountOrder, Action, LineRef, Submission, Timestamp};
 use tokio::time::sleep;
 
 use super::sender::Stored;

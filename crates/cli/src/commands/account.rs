@@ -1,10 +1,10 @@
-use switchyard_types::*;
+use switchyard_motions::registry;
+use switchyard_types::{AccountId, CurrencyId, MemberOrder, PublicKey, RegistryOrder, ValidatorId, limits};
+use switchyard_user_io::{Failure, Report, values};
 
 use super::institution::give_as_sponsor;
 use super::order::OrderOptions;
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::user::{opened, registry, values};
+use crate::user::opened;
 
 /// Open, freeze or re-key an account, as the member that holds it
 #[derive(clap::Args)]
@@ -66,7 +66,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 None => CurrencyId(0),
             };
             if let Some(name) = institution {
-                let institution = registry::number_of(&options, &name).await?;
+                let institution = crate::commands::order::institution_number(&options, &name).await?;
                 let member = match options.online()? {
                     Some(client) => registry::find(&*client.registry().await?, &name)?.1.member,
                     None => accounts_of

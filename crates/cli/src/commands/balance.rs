@@ -2,12 +2,10 @@ use std::time::Duration;
 
 use serde_json::json;
 use switchyard_client::{Accounts, Proofs};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, CurrencyId, Height};
+use switchyard_user_io::{Failure, Report, values};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::values;
 
 const CODE_WAIT_MAX: Duration = Duration::from_secs(2);
 

@@ -1,13 +1,11 @@
 use serde_json::json;
+use switchyard_audit::Operations;
 use switchyard_client::FinalBlock;
-use switchyard_types::*;
+use switchyard_types::{Block, EpochChain, EpochNumber, Finality, Header, Height, Signers, Switch, Verified};
+use switchyard_user_io::values::show_time;
+use switchyard_user_io::{Failure, Report};
 
-use crate::failure::Failure;
-use crate::offline::{ArchiveOption, Offline};
-use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::operations::Operations;
-use crate::user::values::show_time;
+use crate::options::{ArchiveOption, NetOptions};
 
 /// Read a block, and check it against its certificate
 #[derive(clap::Args)]
@@ -21,12 +19,14 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     if let Some(url) = &args.source.archive {
-        let offline = Offline::open(&args.net, url).await?;
+        let offline = args.net.open_archive(url).await?;
         let (block, finality) = match args.height {
             Height(0) => (Block { header: offline.genesis.header(), entries: Vec::new() }, None),
             height => offline.archive.block(height).map(|(block, finality)| (block, Some(finality)))?,
         };
-        return Ok(report(block, finality.as_ref(), offline.archive.epochs()).followed_by(offline.standing()));
+        return Ok(
+            report(block, finality.as_ref(), offline.archive.epochs()).followed_by(offline.canonical())
+        );
     }
     let client = args.net.connect()?;
     let FinalBlock { block, finality, .. } = client.block(args.height).await?;

@@ -2,14 +2,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::json;
-use switchyard_client::{Client, Network, checkpoint_text, read_checkpoint};
-use switchyard_types::*;
+use switchyard_client::{Client, Network, read_checkpoint};
+use switchyard_types::{EpochChain, Handoff, Height};
+use switchyard_user_io::checkpoint::{pinned, save};
+use switchyard_user_io::{Destination, Failure, Report};
 use tokio::time::{Instant, sleep};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::destination::Destination;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -30,21 +29,21 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     client.epoch(newest.next_epoch.map_or(newest.epoch, |next| next.number)).await?;
     let mut epochs = pinned(&client, client.epochs());
     // Where keys have retired, every block needs its ancestry anyway.
-    let is_believed_loss =
-        |its: &&Handoff| its.loss().is_some() && epochs.pin_for(its.header.epoch).is_none();
-    let losses =
-        Vec::from_iter(epochs.handoffs().iter().filter(is_believed_loss).map(|its| its.header.height));
-    for Height(loss) in losses {
+    let is_believed_rollback =
+        |its: &&Handoff| its.rollback().is_some() && epochs.pin_for(its.header.epoch).is_none();
+    let rollbacks =
+        Vec::from_iter(epochs.handoffs().iter().filter(is_believed_rollback).map(|its| its.header.height));
+    for Height(rollback) in rollbacks {
         client
-            .only_sealed_up_to(Height(loss - 1))
+            .only_sealed_up_to(Height(rollback - 1))
             .await?
             .into_iter()
             .for_each(|header| epochs.pin_sealed(header));
     }
-    save(epochs, destination, &args.out)
+    save(epochs, destination)
 }
 
-/// Where a command that changes a member's key or seat stores the checkpoint. A loss can undo only a change of which no trace
+/// Where a command that changes a member's key or seat stores the checkpoint. A rollback can undo only a change of which no trace
 /// is left, so such a command succeeds only once its member holds one.
 pub struct Trace {
     path: PathBuf,
@@ -87,29 +86,7 @@ impl Trace {
         // Another command may have stored a later one meanwhile.
         let (proved, stored) = (client.epochs(), read_checkpoint(&self.path, &client.network().genesis).ok());
         let epochs = stored.filter(|its| its.has_era(proved.current().era())).unwrap_or(proved);
-        let (text, json) = save(pinned(client, epochs), self.destination, &self.path)?.into_parts();
+        let (text, json) = save(pinned(client, epochs), self.destination)?.into_parts();
         Ok(Report::new(text, json!({"checkpoint": json["checkpoint"], "fingerprint": json["fingerprint"]})))
     }
-}
-
-/// Pins all of `epochs`, and the sealed blocks of the folder's checkpoint, which validators may since have pruned.
-pub fn pinned(client: &Client, epochs: EpochChain) -> EpochChain {
-    let mut epochs = epochs.pinned();
-    let sealed = client.network().checkpoint.iter().flat_map(EpochChain::sealed);
-    sealed.for_each(|header| epochs.pin_sealed(header.clone()));
-    epochs
-}
-
-pub fn save(epochs: EpochChain, destination: Destination, path: &Path) -> Result<Report, Failure> {
-    destination.write(&checkpoint_text(&epochs))?;
-    let (first, fingerprint) = (epochs.trusted_from(), epochs.fingerprint());
-    let text = format!(
-        "wrote {}: with it, only blocks from epoch {first} on are believed, and none that a recovery gave up\n\
-         fingerprint {fingerprint}\nCompare the fingerprint with another member's before you rely on it.\n",
-        path.display()
-    );
-    Ok(Report::new(
-        text,
-        json!({"checkpoint": path.display().to_string(), "epoch": first, "fingerprint": fingerprint}),
-    ))
 }

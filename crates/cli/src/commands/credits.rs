@@ -3,20 +3,19 @@ use std::time::Duration;
 use serde::Serialize;
 use serde_json::json;
 use switchyard_client::{Bookmark, Error, FeedBlock, Stopwatch};
-use switchyard_types::*;
+use switchyard_types::{EffectKind, Height};
+use switchyard_user_io::table::{Table, Untrusted};
+use switchyard_user_io::{Failure, Report};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::output::{print_with, reader_gone};
-use crate::report::Report;
 use crate::user::holder::HolderOptions;
 use crate::user::rows::{Cells, DETAIL_COLUMNS};
 use crate::user::spool::SpooledList;
-use crate::user::table::{Table, Untrusted};
 
 const COLUMNS: [&str; 11] =
     ["time", "height", "index", "id", "from", "to", "amount", "reference", "block", "kind", "status"];
-/// Credits that have waited longer for the reader of the output get a new proof that their blocks stand.
+/// Credits that have waited longer for the reader of the output get a new proof that their blocks are canonical.
 const PRINT_DELAY_MAX: Duration = Duration::from_millis(500);
 
 /// Follow incoming payments from a height, as CSV, with none left out. A hold is no credit until it is accepted

@@ -2,18 +2,20 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use switchyard_client::{Client, Error};
-use switchyard_types::*;
+use switchyard_motions::MotionFile;
+use switchyard_motions::members::require_seat;
+use switchyard_types::{
+    AccountId, Action, Currency, CurrencyError, CurrencyId, CurrencyMotion, Header, MemberOrder, Outcome,
+    PublicKey, TestKey, ValidatorId,
+};
+use switchyard_user_io::{Failure, Report, currencies, values};
 
 use super::order::{OrderOptions, Risks};
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 use crate::user::payment::SignerOptions;
-use crate::user::receipts::{Run, Summary, describe_currency_motion};
+use crate::user::receipts::{Run, Summary};
 use crate::user::sending::{require_owner, send};
-use crate::user::signing::require_seat;
-use crate::user::{currencies, values};
+use crate::user::signing::ApproveArgs;
 
 /// List the currencies, or add one or name its issuer by a motion that members approve
 #[derive(clap::Args)]
@@ -53,7 +55,7 @@ enum Step {
         #[arg(long, value_name = "HEX", value_parser = values::public_key)]
         public_key: Option<PublicKey>,
     },
-    /// Let a currency move again after an accepted loss, as its issuer. Put its supply right first
+    /// Let a currency move again after an accepted rollback, as its issuer. Put its supply right first
     Resume {
         code: String,
         #[command(flatten)]
@@ -106,14 +108,6 @@ impl MotionOptions {
     }
 }
 
-impl Business for CurrencyMotion {
-    const FORMAT: &str = "switchyard currency motion";
-
-    fn describe(&self) -> String {
-        describe_currency_motion(self)
-    }
-}
-
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::List(net) => Ok(list(&net.connect()?.currencies().await?)),
@@ -123,7 +117,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             MotionFile::propose(&client, &newest, terms.motion(&client, &newest, public_key).await?, &file)
                 .await
         }
-        Step::Approve(args) => MotionFile::<CurrencyMotion>::approve(args),
+        Step::Approve(args) => args.approve::<CurrencyMotion>(),
         Step::Submit { files, mut options } => {
             let order = MemberOrder::SetCurrency(Box::new(options.take_motion(&files)?));
             options.give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await

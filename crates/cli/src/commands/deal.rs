@@ -11,19 +11,16 @@ use std::time::Duration;
 
 use serde_json::json;
 use switchyard_client::{Cause, Client, DealStatus, Error};
-use switchyard_types::*;
+use switchyard_payment_files::deal_file::{DealFile, NetAmounts};
+use switchyard_payment_files::money_file;
+use switchyard_types::{AccountId, Deal, DealState, Outcome, Party, Timestamp};
+use switchyard_user_io::{Destination, Document, Failure, Report, values};
 
-use crate::failure::Failure;
-use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::deal_file::{DealFile, NetAmounts};
-use crate::user::destination::Destination;
-use crate::user::document::Document;
+use crate::options::{Checks, NetOptions};
+use crate::user::answers;
 use crate::user::lines::party_json;
-use crate::user::money_file::{self, Checks};
 use crate::user::payment::SignerOptions;
 use crate::user::sending::require_owner;
-use crate::user::{answers, values};
 
 /// Settle among several parties all at once or not at all: one currency against another, or a netting cycle
 #[derive(clap::Args)]
@@ -121,7 +118,7 @@ async fn make(
                      ended, and name a new file";
         return Err(Failure::file(file, cause));
     }
-    let parties = money_file::read(table, &mut NetAmounts::default(), checks)?.records;
+    let parties = money_file::read(table, &mut NetAmounts::default(), &checks.into())?.records;
     let deal =
         client.make_deal(parties, time_for_a_deal(client).await? + life).await.map_err(
             |error| match error {

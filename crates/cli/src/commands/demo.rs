@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
+use switchyard_audit::{Audit, audit};
 use switchyard_client::{Cause, Client, Error, HoldAnswer, Holder, Movement, Options};
 use switchyard_harness::bench::{Bench, Plan, Progress};
 use switchyard_harness::ports::Host;
@@ -13,16 +14,16 @@ use switchyard_harness::summary::{Summary, Wait};
 use switchyard_harness::testnet::Spec;
 use switchyard_harness::workload::{Shape, Workload};
 use switchyard_node::survey::View;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, FaultModel, Height, HoldId, InstitutionId, Outcome, RegistryOrder, Restriction,
+    Switch, Target, TestKey, TestNetwork, Transfer, ValidatorId, encode,
+};
+use switchyard_user_io::{Exit, Failure, Report};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::audit::{Audit, audit};
 use super::member::admit;
 use super::sample_banks;
-use super::testnet::{READY_PATIENCE, own_processes};
-use crate::failure::{Exit, Failure};
-use crate::protocols;
-use crate::report::Report;
+use super::testnet::{READY_PATIENCE, own_processes, process_failure, write_failure};
 use crate::signals::StopSignals;
 
 const ACCOUNTS: u32 = 100_000;
@@ -90,7 +91,7 @@ fn no_ports() -> Failure {
 
 impl Demo {
     async fn start(folder: &Path) -> Result<Self, Failure> {
-        let (all, (validators, _)) = (protocols::all(), size());
+        let (all, (validators, _)) = (switchyard_modules::models(), size());
         let second =
             all[1..].iter().find(|(_, model)| *model == all[0].1).expect("two protocols survive liars");
         let (protocol, model) = all[0];
@@ -98,10 +99,13 @@ impl Demo {
             "Starting {validators} validators on {protocol}, each a process, with {ACCOUNTS} accounts."
         ));
         let spec = Spec::local(validators, ACCOUNTS, protocol, model).ok_or_else(no_ports)?;
-        let client = Client::new(spec.write(folder)?, Options { only: None, timeout: PATIENCE })?;
+        let client = Client::new(
+            spec.write(folder).map_err(write_failure)?,
+            Options { only: None, timeout: PATIENCE },
+        )?;
         let mut processes = own_processes(folder, client.network().committee())?;
-        processes.start_all()?;
-        processes.wait_ready(&client, READY_PATIENCE).await?;
+        processes.start_all().map_err(process_failure)?;
+        processes.wait_ready(&client, READY_PATIENCE).await.map_err(process_failure)?;
         Ok(Self { client, test: spec.test, processes, protocols: [all[0], *second] })
     }
 
@@ -154,8 +158,8 @@ impl Demo {
 
         sleep_until(start + RESTART_AT).await;
         say(format!("Restarting validator {leader}."));
-        self.processes.start(leader)?;
-        self.processes.wait_ready(&self.client, PATIENCE).await?;
+        self.processes.start(leader).map_err(process_failure)?;
+        self.processes.wait_ready(&self.client, PATIENCE).await.map_err(process_failure)?;
         say(format!("Validator {leader} has caught up across the switch, and votes again."));
         Ok((leader, epoch.first_height))
     }
@@ -249,8 +253,8 @@ impl Demo {
         let (member, _) = admit(&self.client, &newest, folder, ("Newcomer".into(), &host), PATIENCE).await?;
         say(format!("The members have admitted member {member}, whose validator starts with an empty disk."));
         self.processes.add(member);
-        self.processes.start(member)?;
-        self.processes.wait_ready(&self.client, PATIENCE).await?;
+        self.processes.start(member).map_err(process_failure)?;
+        self.processes.wait_ready(&self.client, PATIENCE).await.map_err(process_failure)?;
         say(format!("Validator {member} has caught up, and votes."));
         Ok(member)
     }

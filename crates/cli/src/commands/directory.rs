@@ -1,10 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
-
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::user::destination::Destination;
+use switchyard_user_io::{Destination, Failure, Report};
 
 /// Work with the directory of banks that adapters use for ISO 20022
 #[derive(clap::Args)]

@@ -4,12 +4,10 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use switchyard_client::{Client, read_genesis};
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Equivocation, Genesis, Slot, encode};
+use switchyard_user_io::{Document, Failure, Report};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::document::Document;
 
 /// A validator that is slower than this is left out of an export.
 const STATUS_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(3);

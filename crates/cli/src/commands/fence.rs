@@ -1,16 +1,14 @@
 //! The command `fence`.
 //!
-//! A raise can skip numbers, so use the fence that it returns. After an accepted loss a fence has too many digits for most
+//! A raise can skip numbers, so use the fence that it returns. After an accepted rollback a fence has too many digits for most
 //! readers of JSON, so it is always given as a string.
 
-use switchyard_types::*;
+use switchyard_types::AccountId;
+use switchyard_user_io::{Failure, Report, values};
 
-use crate::failure::Failure;
-use crate::report::Report;
 use crate::user::payment::SignerOptions;
 use crate::user::receipts::Summary;
 use crate::user::sending::require_owner;
-use crate::user::values;
 
 /// Shut out payments that may still be on their way
 #[derive(clap::Args)]

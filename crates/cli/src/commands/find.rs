@@ -4,14 +4,12 @@ use serde::Serialize;
 use serde_json::json;
 use switchyard_client::Movement;
 use switchyard_types::{AccountId, Digest, Height, Operation};
+use switchyard_user_io::table::{Table, Untrusted};
+use switchyard_user_io::{Failure, Report, values};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
 use crate::user::period::{PeriodOptions, read_lines};
 use crate::user::rows::Digits;
-use crate::user::table::{Table, Untrusted};
-use crate::user::values;
 
 /// Anybody can give any tag to any number of lines.
 const LINES_MAX: usize = 100_000;

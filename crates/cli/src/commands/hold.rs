@@ -9,20 +9,15 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use serde_json::{Value, json};
 use switchyard_client::{Hold, HoldAnswer};
-use switchyard_types::*;
+use switchyard_types::{AccountId, HoldId, HoldState, Operation, Scope};
+use switchyard_user_io::holds::{describe, state_name};
+use switchyard_user_io::{Destination, Exit, Failure, Report, values};
 
-use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::destination::Destination;
-use crate::user::lines::show_reason;
+use crate::user::answers;
 use crate::user::payment::{PaymentOptions, SignerOptions};
-use crate::user::sending::require_owner;
-use crate::user::sending::with_retry;
-use crate::user::values::{show_time, with_texts};
-use crate::user::{answers, values};
+use crate::user::sending::{require_owner, with_retry};
 
 /// Reserve money for a payee, who accepts or rejects it before a deadline
 #[derive(clap::Args)]
@@ -157,36 +152,7 @@ async fn answer(Target { hold: id, signer }: Target, answer: HoldAnswer) -> Resu
         .fold(answers::report(&client, id, answered, destination)?, Report::followed_by))
 }
 
-fn state_name(state: HoldState) -> &'static str {
-    match state {
-        HoldState::Open => "open",
-        HoldState::Accepted { .. } => "accepted",
-        HoldState::Rejected { .. } => "rejected",
-        HoldState::Expired => "expired",
-    }
-}
-
 fn report(hold: &Hold) -> Report {
     let (text, json) = describe(hold);
     Report::new(text, json)
-}
-
-pub fn describe(&Hold { id, payer, payee, amount, until, state, placed, ended }: &Hold) -> (String, Value) {
-    let (name, until) = (state_name(state), show_time(until));
-    let (end, accepted, reason) = match state {
-        HoldState::Open => (format!("can be accepted until {until}"), None, None),
-        HoldState::Accepted { amount } => (format!("has paid {amount}"), Some(amount), None),
-        HoldState::Rejected { reason } => (
-            format!("has paid nothing, for reason {}", show_reason(&reason)),
-            None,
-            Some(show_reason(&reason)),
-        ),
-        HoldState::Expired => ("has paid nothing".into(), None, None),
-    };
-    let json = json!({
-        "hold": id, "state": name, "from": payer, "to": payee, "amount": amount, "until": until,
-        "accepted": accepted, "reason": reason, "placed_height": placed, "ended_height": ended,
-    });
-    let text = format!("{name}: hold {id} of {amount} from account {payer} to account {payee} {end}");
-    (text, with_texts(json, &["amount", "accepted"]))
 }

@@ -9,12 +9,12 @@ use switchyard_client::{
 use switchyard_node::ports::Host;
 use switchyard_node::tls::{Identity, KeySource};
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, FirstSetUp, Listen, has_mark};
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Genesis, ValidatorId, limits};
+use switchyard_user_io::{Failure, Report};
 
 use super::genesis::Draft;
 use super::keygen::{CLIENT_SUBJECT, write_api_identity, write_client_identity};
-use crate::failure::Failure;
-use crate::report::Report;
+use crate::commands::node::node_failure;
 
 /// Within the validator's folder: a `--net` folder for the member's own clients.
 pub const CLIENT_FOLDER: &str = "client";
@@ -88,7 +88,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
 
     // A mark and a first record would claim of a replacement that it has never voted.
     let first = match args.replace {
-        None => Some(FirstSetUp::begin(&args.dir, &config, &network.genesis)?),
+        None => Some(FirstSetUp::begin(&args.dir, &config, &network.genesis).map_err(node_failure)?),
         Some(_) if has_mark(&args.dir, &config) => {
             return Err(Failure::file(&args.dir, "it has a validator's mark: use a new folder"));
         }
@@ -103,8 +103,8 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         config.api_tls = Some(write_credentials(&args.dir, &format!("validator {member}"), host)?);
     }
     match first {
-        Some(first) => first.finish(&args.dir, &config, &network.genesis)?,
-        None => config.create(&config_path)?,
+        Some(first) => first.finish(&args.dir, &config, &network.genesis).map_err(node_failure)?,
+        None => config.create(&config_path).map_err(node_failure)?,
     }
     let (fingerprint, tls) = (network.genesis.id(), config.api_tls.is_some());
     let (config, net) = (config_path.display().to_string(), clients.display().to_string());

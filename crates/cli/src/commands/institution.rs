@@ -2,18 +2,20 @@ use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use switchyard_client::{Client, certificate_fingerprint};
-use switchyard_types::*;
+use switchyard_motions::registry::find;
+use switchyard_types::{
+    ACCOUNTS_MAX, AccountId, BankNames, Institution, InstitutionId, InstitutionPost, Outcome, RegistryOrder,
+    Restriction, Target, ValidatorId, full_bic,
+};
+use switchyard_user_io::{Failure, Report, values};
 
 use super::order::{OrderOptions, Risks};
 use super::overseer::give_as_overseer;
-use crate::failure::Failure;
+use crate::commands::order::institution_number;
 use crate::options::NetOptions;
-use crate::report::Report;
 use crate::user::payment::SignerOptions;
 use crate::user::receipts::{Run, Summary};
-use crate::user::registry::{find, number_of};
 use crate::user::sending::require_owner;
-use crate::user::values;
 
 /// Enrol a bank that runs no validator, post its accounts and its adapter's address, or sign it off and on
 #[derive(clap::Args)]
@@ -127,11 +129,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         Step::List { institution, net } => list(&net.connect()?, institution).await,
         Step::Enrol { names, sponsor, options } => enrol(sponsor, names.into(), options).await,
         Step::Name { institution, names, options } => {
-            let institution = number_of(&options, &institution).await?;
+            let institution = institution_number(&options, &institution).await?;
             give_as_overseer(RegistryOrder::Name { institution, names: names.into() }, options).await
         }
         Step::Adopt { institution, accounts, options } => {
-            let institution = number_of(&options, &institution).await?;
+            let institution = institution_number(&options, &institution).await?;
             give_as_sponsor(institution, RegistryOrder::Adopt { institution, runs: accounts }, options).await
         }
         Step::Post { institution, accounts, adapter, adapter_certificates, client_certificates, options } => {
@@ -140,7 +142,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let adapter_certificates = adapter_certificates.map(fingerprints).transpose()?;
             let client_certificates = client_certificates.map(fingerprints).transpose()?;
             let post = InstitutionPost { accounts, adapter, adapter_certificates, client_certificates };
-            let institution = number_of(&options, &institution).await?;
+            let institution = institution_number(&options, &institution).await?;
             give_as_sponsor(institution, RegistryOrder::Post { institution, post }, options).await
         }
         Step::SignOff(signing) => sign(signing, true).await,

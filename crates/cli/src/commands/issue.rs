@@ -4,13 +4,11 @@
 //! and `redeem` ask for `--issuer ACCOUNT`. A rerun then looks for its name in the right account, whoever the issuer is by
 //! that time.
 
-use switchyard_types::*;
+use switchyard_types::{AccountId, Operation};
+use switchyard_user_io::{Failure, Report, currencies, values};
 
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::user::currencies::{self, IssuerOptions};
+use crate::options::IssuerOptions;
 use crate::user::payment::PaymentOptions;
-use crate::user::values;
 
 /// Create money for an account, as the issuer of its currency. It needs a --name
 #[derive(clap::Args)]

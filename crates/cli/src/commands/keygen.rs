@@ -6,10 +6,10 @@ use switchyard_node::observer::tls_files;
 use switchyard_node::ports::Host;
 use switchyard_node::tls::{Identity, KeySource, write_identity};
 use switchyard_node::{ApiTls, CONFIG_FILE, Config};
+use switchyard_user_io::{Failure, Report};
 
 use super::init::{CLIENT_FOLDER, READERS_FILE};
-use crate::failure::Failure;
-use crate::report::Report;
+use crate::commands::node::node_failure;
 
 pub const CLIENT_SUBJECT: &str = "switchyard client";
 
@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         Args { show: Some(path), .. } => Signer::open_blocking(path)?,
         Args { api_tls: Some(home), host, stage, .. } => {
             let config_path = home.join(CONFIG_FILE);
-            let Config { validator, api_tls, .. } = Config::load(&config_path)?;
+            let Config { validator, api_tls, .. } = Config::load(&config_path).map_err(node_failure)?;
             let mut files = api_tls.ok_or_else(|| Failure::file(&config_path, "it has no [api_tls]"))?;
             if stage {
                 [&mut files.certificate, &mut files.key]

@@ -48,9 +48,8 @@ mod verify;
 
 use tokio::runtime::Builder;
 
-pub use self::order::OrderOptions;
-use crate::failure::Failure;
-use crate::report::Report;
+use switchyard_user_io::Failure;
+use switchyard_user_io::Report;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -6,9 +6,7 @@ use signal_hook::consts::{SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::iterator::Signals;
 use switchyard_node::NodeError;
 use switchyard_node::observer::ObserverError;
-
-use crate::failure::{Exit, Failure};
-use crate::report::Report;
+use switchyard_user_io::{Exit, Failure, Report};
 
 /// Longer than an orderly stop waits for a hung disk.
 const STOP_WAIT_MAX: Duration = Duration::from_secs(6);
@@ -36,11 +34,11 @@ pub fn run(args: Args) -> Result<Report, Failure> {
 
 /// Runs a validator or an observer, which starts its own threads and runtime.
 pub fn serve(run: impl FnOnce() -> Result<(), NodeError>) -> Result<Report, Failure> {
-    let mut signals = Signals::new([SIGTERM, SIGINT, SIGQUIT]).map_err(NodeError::from)?;
+    let mut signals =
+        Signals::new([SIGTERM, SIGINT, SIGQUIT]).map_err(NodeError::from).map_err(node_failure)?;
     crate::signals::leave_to_the_command();
     spawn(move || signals.forever().next().map(|_| exit_after(STOP_WAIT_MAX, Exit::Done)));
-    let ending =
-        run().map_err(|error| Failure::from(error).logged(switchyard_server::log::has_logged_stop()));
+    let ending = run().map_err(|error| node_failure(error).logged(switchyard_server::log::has_logged_stop()));
     let status = ending.as_ref().map_or_else(Failure::exit, |()| Exit::Done);
     spawn(move || exit_after(LAST_WORDS_WAIT_MAX, status));
     ending?;
@@ -53,17 +51,15 @@ fn exit_after(patience: Duration, status: Exit) {
     signal_hook::low_level::exit(status as i32)
 }
 
-impl From<NodeError> for Failure {
-    fn from(error: NodeError) -> Self {
-        // `deploy/switchyard.service` starts the validator again after status 1, and not after status 2.
-        match error {
-            _ if error.may_pass() => Self::refused("failed", error),
-            NodeError::Halted(_)
-            | NodeError::Forked { .. }
-            | NodeError::Observer(ObserverError::GivenUp(_) | ObserverError::Halted(_)) => {
-                Self::input("halted", error)
-            }
-            _ => Self::input("bad_config", error),
+pub fn node_failure(error: NodeError) -> Failure {
+    // `deploy/switchyard.service` starts the validator again after status 1, and not after status 2.
+    match error {
+        _ if error.may_pass() => Failure::refused("failed", error),
+        NodeError::Halted(_)
+        | NodeError::Forked { .. }
+        | NodeError::Observer(ObserverError::GivenUp(_) | ObserverError::Halted(_)) => {
+            Failure::input("halted", error)
         }
+        _ => Failure::input("bad_config", error),
     }
 }

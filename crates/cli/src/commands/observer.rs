@@ -4,9 +4,7 @@ use std::path::PathBuf;
 
 use switchyard_node::observer::{self, Options};
 use switchyard_node::test_keys::ACCOUNT_KEYS_FILE;
-
-use crate::failure::Failure;
-use crate::report::Report;
+use switchyard_user_io::{Failure, Report};
 
 /// Run an observer, which checks the whole chain and serves reads, but has no key and never votes
 #[derive(clap::Args)]

@@ -33,14 +33,17 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use switchyard_client::{Client, Placement, write_file};
+use switchyard_motions::members::live_generation;
+use switchyard_motions::{MotionFile, OTHER_GENERATION};
 use switchyard_replica::OldNameList;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Height, HistoryGap, ImportMotion, ImportPiece, ImportStep, MemberOrder, NameState,
+    Outcome, Scope, ValidatorId,
+};
+use switchyard_user_io::{Failure, Report};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::{ApproveArgs, Business, MotionFile, OTHER_GENERATION};
-use crate::user::signing::{OperatorOptions, live_generation};
+use crate::user::signing::{ApproveArgs, OperatorOptions};
 
 /// Import the names from before the upgrade to release 0.7, by a motion that members approve
 ///
@@ -95,22 +98,11 @@ enum Step {
     },
 }
 
-impl Business for ImportMotion {
-    const FORMAT: &str = "switchyard import of old names";
-
-    fn describe(&self) -> String {
-        let gap = self
-            .gap
-            .map(|HistoryGap { first, last }| format!(", which may lack names of blocks {first} to {last}"));
-        format!("import the list of old names {}{}", self.root, gap.unwrap_or_default())
-    }
-}
-
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, from, list, net } => propose(&net.connect()?, &from, &list, &file).await,
         Step::Approve { args, list, own, accept_gap } => {
-            MotionFile::approve_if(args, |file, _| check(&file.motion, &list, &own, accept_gap))
+            args.approve_if(|file, _| check(&file.motion, &list, &own, accept_gap))
         }
         Step::Submit { files, list, operator, net } => {
             submit(&net.connect()?, &files, &list, &operator).await

@@ -1,16 +1,13 @@
 use std::path::PathBuf;
 
-use switchyard_client::Client;
-use switchyard_types::*;
+use switchyard_motions::MotionFile;
+use switchyard_motions::members::{require_operator_change_open, require_seat};
+use switchyard_types::{MemberOrder, OperatorChange, PublicKey, ValidatorId};
+use switchyard_user_io::{Failure, Report, values};
 
 use super::order::{OrderOptions, Risks, Storing};
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
-use crate::user::receipts::describe_operator_change;
-use crate::user::signing::{operators_after, require_seat};
-use crate::user::values;
+use crate::user::signing::ApproveArgs;
 
 /// Replace a member's operator key, by a motion that members approve. It does not take the old key
 #[derive(clap::Args)]
@@ -47,14 +44,6 @@ enum Step {
     },
 }
 
-impl Business for OperatorChange {
-    const FORMAT: &str = "switchyard operator change";
-
-    fn describe(&self) -> String {
-        describe_operator_change(self)
-    }
-}
-
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, member, public_key, net } => {
@@ -62,29 +51,13 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let member = require_seat(&client, member).await?;
             let newest = client.latest_header().await?;
             let change = OperatorChange { number: newest.motions, member, key: public_key };
-            require_open(&client, &change, &newest).await?;
+            require_operator_change_open(&client, &change, &newest).await?;
             MotionFile::propose(&client, &newest, change, &file).await
         }
-        Step::Approve(args) => MotionFile::<OperatorChange>::approve(args),
+        Step::Approve(args) => args.approve::<OperatorChange>(),
         Step::Submit { files, storing, mut options } => {
             let order = MemberOrder::ChangeOperator(Box::new(options.take_motion(&files)?));
             options.storing(storing).give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await
         }
     }
-}
-
-/// Says why the ledger would refuse the motion, before members spend time on it or its name is used up.
-pub async fn require_open(client: &Client, change: &OperatorChange, newest: &Header) -> Result<(), Failure> {
-    let operators = operators_after(client, newest).await?;
-    let is_taken = operators.contains(&change.key) || client.epochs().current().keys.contains(&change.key);
-    let (outcome, reason) = match () {
-        _ if change.number != newest.motions => {
-            (Outcome::Lapsed, "a motion has been carried since this one was written")
-        }
-        _ if is_taken || change.key.is_weak() => {
-            (Outcome::WeakKey, "the key is in use already, or anyone could sign for it")
-        }
-        _ => return Ok(()),
-    };
-    Err(Failure::refused(outcome.name(), reason))
 }

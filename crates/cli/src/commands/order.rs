@@ -4,21 +4,22 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use switchyard_client::{Client, Network, Signer, read_checkpoint, read_genesis};
-use switchyard_types::*;
+use switchyard_motions::members::live_generation;
+use switchyard_motions::order_file::OrderFile;
+use switchyard_motions::{Business, MotionFile, OTHER_GENERATION, Waivers, carried, check, registry};
+use switchyard_types::{
+    AccountId, Action, Approved, CurrencyId, EpochChain, Generation, Genesis, Height, InstitutionId,
+    MemberOrder, Name, NetworkId, Outcome, Scope, ValidatorId,
+};
+use switchyard_user_io::values::show_time;
+use switchyard_user_io::{Exit, Failure, Report, currencies, values};
 
 use super::checkpoint::Trace;
-use super::{member, operator, switch, upgrade, validator};
-use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::{Business, MotionFile, OTHER_GENERATION};
-use crate::user::order_file::OrderFile;
-use crate::user::receipts::Summary;
+use crate::user::opened;
+use crate::user::receipts::{Run, Summary};
 use crate::user::sending::{earlier_run, send, send_signed};
-use crate::user::signing::{OperatorOptions, live_generation};
-use crate::user::values;
-use crate::user::values::show_time;
-use crate::user::{carried, currencies, opened, registry};
+use crate::user::signing::OperatorOptions;
 
 const CROWDED_PAUSE: Duration = Duration::from_millis(500);
 
@@ -80,6 +81,12 @@ pub struct Risks {
     /// For a validator's new key: go ahead although the network stalls until the validator runs with it
     #[arg(long)]
     pub accept_stall: bool,
+}
+
+impl From<Risks> for Waivers {
+    fn from(Risks { leave_behind, accept_stall }: Risks) -> Self {
+        Self { leave_behind, accept_stall }
+    }
 }
 
 #[derive(clap::Args)]
@@ -206,7 +213,7 @@ impl OrderOptions {
             {
                 return Err(Failure::refused(Outcome::Lapsed.name(), OTHER_GENERATION));
             }
-            check(&client, member, &order, risks).await?;
+            check(&client, member, &order, risks.into()).await?;
             send(&client, &key, label.clone(), Action::Member { member, order: order.clone() }).await
         };
         let carried = carry_out(&client, label.as_deref(), member, &order, self.net.timeout, attempt);
@@ -235,7 +242,7 @@ async fn carry_out(
             Ok(summary) if summary.success => return Ok(summary.report()),
             Err(failure) if failure.exit() != Exit::Refused => return Err(failure),
             // Another member's order may have carried the motion a moment before.
-            refused => return carried::find(client, order).await?.map_or(refused, Ok).map(Summary::report),
+            refused => return carried_before(client, order).await?.map_or(refused, Ok).map(Summary::report),
         }
         if Instant::now() >= deadline {
             let cause = if is_rekey {
@@ -281,35 +288,7 @@ async fn done_before(
         (None, MemberOrder::OpenAccount { key }) if label == Some(&opened::default_label(key)) => {
             opened::before_upgrade(client, member, key).await
         }
-        (refused, _) => Ok(carried::find(client, order).await?.or(refused).map(Summary::report)),
-    }
-}
-
-/// Refuses an order that the ledger would refuse, or that would stall the network.
-async fn check(
-    client: &Client,
-    member: ValidatorId,
-    order: &MemberOrder,
-    risks: Risks,
-) -> Result<(), Failure> {
-    match order {
-        MemberOrder::RekeyValidator { .. } | MemberOrder::RekeyValidatorAlone { .. }
-            if !risks.accept_stall =>
-        {
-            validator::require_spare_voter(client, member).await
-        }
-        MemberOrder::Switch(approved) => {
-            switch::require_ready(client, &approved.motion, risks.leave_behind).await
-        }
-        MemberOrder::ChangeOperator(approved) => {
-            operator::require_open(client, &approved.motion, &client.latest_header().await?).await
-        }
-        MemberOrder::Registry(order) => registry::require_fit(client, member, order).await,
-        MemberOrder::ChangeMembers(approved) => member::require_ready(client, &approved.motion).await,
-        MemberOrder::Activate(approved) => {
-            upgrade::require_open(client, &approved.motion, &client.latest_header().await?).await
-        }
-        _ => Ok(()),
+        (refused, _) => Ok(carried_before(client, order).await?.or(refused).map(Summary::report)),
     }
 }
 
@@ -328,7 +307,7 @@ pub async fn run(
             return Ok(done);
         }
         file.require_valid_at(time)?;
-        check(&client, file.member, &order, risks).await?;
+        check(&client, file.member, &order, risks.into()).await?;
         send_signed(&client, scope, || file.submission_at(client.id_time(), &path)).await
     };
     let carried = carry_out(&client, Some(&file.name), file.member, &order, net.timeout, attempt);
@@ -363,4 +342,21 @@ async fn require_current(client: &Client, file: &OrderFile) -> Result<(), Failur
         file.name
     );
     Err(Failure::refused("expired", message))
+}
+
+/// Offline, nothing says which institution has a BIC.
+pub async fn institution_number(options: &OrderOptions, name: &str) -> Result<InstitutionId, Failure> {
+    match options.online()? {
+        Some(client) => Ok(registry::find(&*client.registry().await?, name)?.0),
+        None => name.parse().map_err(|_| {
+            Failure::input(
+                "usage",
+                "to sign offline, give the institution's number, which `institution list` shows",
+            )
+        }),
+    }
+}
+
+async fn carried_before(client: &Client, order: &MemberOrder) -> Result<Option<Summary>, Failure> {
+    Ok(carried::find(client, order).await?.map(|receipt| Summary::of(receipt).of_run(Run::Repeat)))
 }

@@ -1,11 +1,9 @@
 use serde_json::json;
 use switchyard_client::{Cause, Error, PaymentStatus, Proofs};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Outcome, SubmissionId};
+use switchyard_user_io::{Exit, Failure, Report, values};
 
-use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::values;
 
 /// Say what has become of a submission: its outcome, or that it is pending or has expired
 #[derive(clap::Args)]

@@ -2,16 +2,19 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use switchyard_client::{Client, Error};
-use switchyard_types::*;
+use switchyard_motions::MotionFile;
+use switchyard_motions::registry::{find, require_open};
+use switchyard_types::{
+    AccountId, Action, Header, Oversight, RegistryChange, RegistryMotion, RegistryOrder, Restriction, Target,
+    TestKey, ValidatorId,
+};
+use switchyard_user_io::{Failure, Report, values};
 
 use super::order::{OrderOptions, Risks};
-use crate::failure::Failure;
+use crate::commands::order::institution_number;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
-use crate::user::registry::{describe_registry_motion, find, number_of, require_open};
 use crate::user::sending::send;
-use crate::user::values;
+use crate::user::signing::ApproveArgs;
 
 /// Name the overseer by a motion that members approve, and stop or restore payments as the overseer
 #[derive(clap::Args)]
@@ -114,14 +117,6 @@ impl MotionOptions {
     }
 }
 
-impl Business for RegistryMotion {
-    const FORMAT: &str = "switchyard oversight motion";
-
-    fn describe(&self) -> String {
-        describe_registry_motion(self)
-    }
-}
-
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Show(net) => show(&net.connect()?).await,
@@ -137,7 +132,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let (newest, motion) = terms.motion(&client).await?;
             MotionFile::propose(&client, &newest, motion, &file).await
         }
-        Step::Approve(args) => MotionFile::<RegistryMotion>::approve(args),
+        Step::Approve(args) => args.approve::<RegistryMotion>(),
         Step::Submit { files, mut options } => {
             let order = RegistryOrder::Move(options.take_motion(&files)?).into();
             options.give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await
@@ -159,7 +154,7 @@ async fn restrict(
     options: OrderOptions,
 ) -> Result<Report, Failure> {
     let target = match &target.institution {
-        Some(name) => Some(Target::Institution(number_of(&options, name).await?)),
+        Some(name) => Some(Target::Institution(institution_number(&options, name).await?)),
         None => target.account.map(Target::Account).or(target.accounts_of.map(Target::Member)),
     };
     let order = RegistryOrder::Restrict { target: target.expect("one is required"), restriction };
@@ -188,7 +183,7 @@ async fn show(client: &Client) -> Result<Report, Failure> {
         None => "the network has no overseer\n".into(),
     };
     if *is_awaited {
-        text += "since a loss, NOTHING SETTLES until the overseer has repeated its orders and has run `switchyard member resume`\n";
+        text += "since a rollback, NOTHING SETTLES until the overseer has repeated its orders and has run `switchyard member resume`\n";
     }
     text.extend(restrictions.iter().map(|(target, its)| format!("stopped: the {its} of {target}\n")));
     let objects = restrictions.iter().map(|(target, its)| {

@@ -5,13 +5,12 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 use switchyard_client::{Client, Error, Movement, Proofs};
 use switchyard_types::{Account, AccountId, CurrencyId, Height, Operation, Posting, ValidatorId};
+use switchyard_user_io::table::Table;
+use switchyard_user_io::values::{show_time, signed, with_texts};
+use switchyard_user_io::{Failure, Report};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
 use crate::user::period::{PeriodOptions, read_lines};
-use crate::user::table::Table;
-use crate::user::values::{show_time, signed, with_texts};
 
 /// So many accounts are read at a time, since only a little of each is kept.
 const PAGE_ACCOUNTS: u32 = 100_000;

@@ -9,15 +9,14 @@ use switchyard_client::{
     write_file,
 };
 use switchyard_node::ports::Host;
-use switchyard_types::*;
+use switchyard_types::{Contact, FaultModel, MemberOrder, NetworkId, Outcome, SecretKey, ValidatorId};
+use switchyard_user_io::{Failure, Report};
 
 use super::init::{CLIENT_FOLDER, ListenOptions, own_tls_files, write_credentials};
 use super::member::newcomer::{KEY_FILE, copy_public_files, lock_observer, require_no_validator, set_up};
 use super::member::post::contact_at;
 use super::order::{OrderOptions, Risks};
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
 use crate::user::signing::OperatorOptions;
 
 /// It is in the folder while a promotion is under way, and tells the key that this command has made from any other.

@@ -1,21 +1,18 @@
-mod archived;
 mod renew;
 
 use std::path::PathBuf;
 
 use clap::ArgGroup;
+use switchyard_audit::{Offline, receipts as archived};
 use switchyard_client::{Client, Error};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Lookup, Scope, SubmissionId, ValidatorId};
+use switchyard_user_io::{Destination, Failure, Report, values};
 
 use self::renew::Prover;
-use crate::failure::Failure;
-use crate::offline::{ArchiveOption, Offline};
-use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::destination::Destination;
+use crate::options::{ArchiveOption, NetOptions};
+use crate::user::line_receipt;
 use crate::user::receipts::{Expectation, Summary};
 use crate::user::sending::{mention_retry, with_retry};
-use crate::user::{line_receipt, values};
 
 /// Find a submission's receipt, and check it
 #[derive(clap::Args)]
@@ -58,12 +55,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         || args.from.map(Scope::Account).or(args.member.map(Scope::Member)).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     if let Some(url) = &args.source.archive {
-        let offline = Offline::open(&args.net, url).await?;
+        let offline = args.net.open_archive(url).await?;
         let report = match &args.renew {
             Some(path) => Prover::Archive(&offline).renew_file(path, destination).await?,
             None => from_archive(&offline, scope(), &args, destination)?,
         };
-        return Ok(args.expectation.judge(report.followed_by(offline.standing())));
+        return Ok(args.expectation.judge(report.followed_by(offline.canonical())));
     }
     let client = args.net.connect()?;
     if let Some(path) = &args.renew {

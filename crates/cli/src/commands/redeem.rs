@@ -1,8 +1,7 @@
-use switchyard_types::*;
+use switchyard_types::Operation;
+use switchyard_user_io::{Failure, Report, currencies};
 
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::user::currencies::{self, IssuerOptions};
+use crate::options::IssuerOptions;
 use crate::user::payment::PaymentOptions;
 
 /// Destroy money that its owners have paid to the issuer's account, as that issuer. It needs a --name

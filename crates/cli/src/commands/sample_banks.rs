@@ -1,7 +1,10 @@
 //! The institutions that `testnet` and `demo` show. They are the banks of the adapter's sample messages.
 
 use switchyard_client::{Client, Error};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, BankNames, InstitutionPost, RegistryChange, RegistryMotion, RegistryOrder, TestKey,
+    ValidatorId,
+};
 
 /// Each has the account with its place as its number, and an adapter on the port so far above 8080.
 pub const SAMPLE_BANKS: [&str; 2] = ["AAAADEFFXXX", "BBBBFRPPXXX"];

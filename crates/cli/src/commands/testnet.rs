@@ -13,14 +13,11 @@ use switchyard_harness::processes::{ProcessError, Processes};
 use switchyard_harness::testnet::{OPENING_BALANCE_DEFAULT, Spec, WriteError};
 use switchyard_node::test_network::validators_in;
 use switchyard_types::limits::VALIDATORS_MAX;
-use switchyard_types::*;
+use switchyard_types::{Committee, FormatVersion, TestNetwork, Timestamp};
+use switchyard_user_io::{Failure, Report, check_replaceable, values};
 
-use crate::failure::Failure;
 use crate::protocols;
-use crate::report::Report;
 use crate::signals::StopSignals;
-use crate::user::destination::check_replaceable;
-use crate::user::values;
 
 /// Within the network's folder, until all is written.
 const DRAFT_FOLDER: &str = ".unfinished-testnet";
@@ -127,7 +124,7 @@ fn write(spec: &Spec, folder: &Path) -> Result<Network, Failure> {
     if draft.exists() {
         fs::remove_dir_all(&draft).map_err(failed)?;
     }
-    spec.write(&draft)?;
+    spec.write(&draft).map_err(write_failure)?;
     let names =
         fs::read_dir(&draft).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
     let mut names: Vec<OsString> = names.map_err(failed)?;
@@ -157,8 +154,8 @@ async fn supervise(
     (enrols, json): (bool, bool),
 ) -> Result<std::convert::Infallible, Failure> {
     let client = Client::new(network.clone(), Options::default())?;
-    processes.start_all()?;
-    processes.wait_ready(&client, READY_PATIENCE).await?;
+    processes.start_all().map_err(process_failure)?;
+    processes.wait_ready(&client, READY_PATIENCE).await.map_err(process_failure)?;
     if enrols {
         let overseer = super::sample_banks::enrol(&client).await?;
         note!(
@@ -167,7 +164,7 @@ async fn supervise(
         );
     }
     drop(client);
-    ready.write(json)?;
+    crate::output::print_report(&ready, json)?;
     loop {
         tokio::time::sleep(WATCH_INTERVAL).await;
         processes.reap().iter().for_each(|exited| note!("{exited}"));
@@ -251,19 +248,15 @@ impl Args {
     }
 }
 
-impl From<WriteError> for Failure {
-    fn from(error: WriteError) -> Self {
-        Self::input("bad_file", error)
-    }
+pub fn write_failure(error: WriteError) -> Failure {
+    Failure::input("bad_file", error)
 }
 
-impl From<ProcessError> for Failure {
-    fn from(error: ProcessError) -> Self {
-        match error {
-            ProcessError::File(_) | ProcessError::Config(_) => Self::input("bad_file", error),
-            ProcessError::PortBusy { .. } => Self::input("port_busy", error),
-            ProcessError::Exited(_) => Self::refused("halted", error),
-            ProcessError::NotReady { .. } => Self::not_now("not_ready", error),
-        }
+pub fn process_failure(error: ProcessError) -> Failure {
+    match error {
+        ProcessError::File(_) | ProcessError::Config(_) => Failure::input("bad_file", error),
+        ProcessError::PortBusy { .. } => Failure::input("port_busy", error),
+        ProcessError::Exited(_) => Failure::refused("halted", error),
+        ProcessError::NotReady { .. } => Failure::not_now("not_ready", error),
     }
 }

@@ -4,13 +4,11 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{AccountId, Operation};
+use switchyard_user_io::values::seconds;
+use switchyard_user_io::{Failure, Report, values};
 
-use crate::failure::Failure;
-use crate::options::seconds;
-use crate::report::Report;
 use crate::user::payment::PaymentOptions;
-use crate::user::values;
 
 /// Sign a transfer, submit it, and check its receipt
 #[derive(clap::Args)]

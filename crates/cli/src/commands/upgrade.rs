@@ -9,14 +9,17 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 use switchyard_client::{Client, Error};
-use switchyard_types::*;
+use switchyard_motions::MotionFile;
+use switchyard_motions::upgrade::{require_open, version_after};
+use switchyard_types::{
+    Action, Activation, FormatVersion, Header, MemberOrder, TestKey, Threshold, ValidatorId,
+};
+use switchyard_user_io::{Failure, Report};
 
 use super::order::{OrderOptions, Risks};
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 use crate::user::sending::send;
+use crate::user::signing::ApproveArgs;
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -82,21 +85,6 @@ impl Target {
     }
 }
 
-impl Business for Activation {
-    const FORMAT: &str = "switchyard upgrade";
-
-    fn describe(&self) -> String {
-        let version = self.version;
-        match self.threshold {
-            Some(Threshold::Most) => {
-                format!("activate version {version} once 41 in every 49 validators are ready")
-            }
-            Some(Threshold::Quorum) => format!("activate version {version} once a bare quorum is ready"),
-            None => format!("cancel the activation of version {version}"),
-        }
-    }
-}
-
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, target } => {
@@ -106,7 +94,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             require_open(&client, &motion, &newest).await?;
             MotionFile::propose(&client, &newest, motion, &file).await
         }
-        Step::Approve(args) => MotionFile::<Activation>::approve(args),
+        Step::Approve(args) => args.approve::<Activation>(),
         Step::Submit { files, mut options } => {
             let order = MemberOrder::Activate(Box::new(options.take_motion(&files)?));
             options.give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await
@@ -121,25 +109,6 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         }
         Step::Now(target) => now(&target.net.connect()?, &target).await,
     }
-}
-
-async fn version_after(client: &Client, header: &Header) -> Result<FormatVersion, Failure> {
-    Ok(client.epoch(header.epoch_after()).await?.version)
-}
-
-/// Says why the ledger would refuse the motion, before members spend time on it or its name is used up.
-pub async fn require_open(client: &Client, motion: &Activation, newest: &Header) -> Result<(), Failure> {
-    let active = version_after(client, newest).await?;
-    motion.flaw(newest.motions, active, &newest.rollout()).map_or(Ok(()), |flaw| {
-        let advice = match motion.version > active.next() {
-            true => format!(". Activate version {} first", active.next()),
-            false => String::new(),
-        };
-        Err(Failure::refused(
-            Outcome::Lapsed.name(),
-            format!("{flaw}; the network runs version {active}{advice}"),
-        ))
-    })
 }
 
 async fn now(client: &Client, target: &Target) -> Result<Report, Failure> {

@@ -4,12 +4,11 @@
 
 use std::path::PathBuf;
 
-use switchyard_client::{Client, key_file};
-use switchyard_types::*;
+use switchyard_client::key_file;
+use switchyard_types::MemberOrder;
+use switchyard_user_io::{Failure, Report};
 
 use super::order::{OrderOptions, Risks, Storing};
-use crate::failure::Failure;
-use crate::report::Report;
 
 /// Give an order about a member's validator
 #[derive(clap::Args)]
@@ -48,15 +47,4 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         plain.twin().filter(|_| !accept_stall).unwrap_or(plain)
     };
     options.storing(storing).give_made(make, |_| None, Risks { accept_stall, ..Risks::default() }).await
-}
-
-/// A validator cannot vote from the epoch that replaces its key until it is restarted with the new one.
-pub async fn require_spare_voter(client: &Client, member: ValidatorId) -> Result<(), Failure> {
-    let support = client.support_without(member, &client.latest_header().await?).await?;
-    let (others, needed) = (support.able.len(), support.needed);
-    let message = format!(
-        "the network would stall until validator {member} runs with its new key, so nothing was sent: {others} \
-         others vote, and it takes {needed}. Bring more back, or give --accept-stall"
-    );
-    if support.is_enough() { Ok(()) } else { Err(Failure::not_now("not_enough_validators", message)) }
 }

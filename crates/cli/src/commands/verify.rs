@@ -3,12 +3,14 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use switchyard_client::{read_checkpoint, read_genesis};
-use switchyard_types::*;
+use switchyard_types::{
+    Digest, EpochChain, FaultModel, Finality, Genesis, LineReceipt, NewerFormat, ProofError, Provenance,
+    Receipt,
+};
+use switchyard_user_io::{Document, Failure, Report};
 
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::user::document::Document;
-use crate::user::line_receipt::{self, LineReceiptFile};
+use crate::user::line_receipt;
+use crate::user::line_receipt::LineReceiptFile;
 use crate::user::receipts::{Expectation, ReceiptFile, Summary};
 
 /// Check a receipt offline, and say what it proves. The exit status is 0 only if all in it settled
@@ -101,7 +103,7 @@ fn unproved(error: ProofError) -> Failure {
             Failure::input("needs_checkpoint", message).with("epoch", epoch)
         }
         ProofError::OnlySealed { .. } => {
-            invalid(format!("{error}. If it stands, `switchyard receipt --renew` proves that"))
+            invalid(format!("{error}. If it is canonical, `switchyard receipt --renew` proves that"))
         }
         ProofError::BeforeCheckpoint { .. } => invalid(format!(
             "{error}. If it is true, `switchyard receipt --renew` proves it without those keys"

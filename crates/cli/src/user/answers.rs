@@ -3,10 +3,8 @@
 use serde_json::json;
 use switchyard_client::{Answered, Client, ProvedLine};
 use switchyard_types::{Digest, Entry};
+use switchyard_user_io::{Destination, Exit, Failure, Report};
 
-use crate::failure::{Exit, Failure};
-use crate::report::Report;
-use crate::user::destination::Destination;
 use crate::user::line_receipt;
 use crate::user::receipts::Summary;
 

@@ -1,11 +1,9 @@
 //! Whose money a statement or a feed of credits is about.
 
 use switchyard_client::{Client, Holder};
-use switchyard_types::*;
-
-use crate::failure::Failure;
-use crate::user::signing::check_member;
-use crate::user::values;
+use switchyard_motions::members::check_member;
+use switchyard_types::{AccountId, Committee, ValidatorId};
+use switchyard_user_io::{Failure, values};
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]

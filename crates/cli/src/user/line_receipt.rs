@@ -2,12 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Client, Confirmation};
-use switchyard_types::*;
+use switchyard_types::{Action, Entry, LineReceipt, Receipt, encode};
+use switchyard_user_io::{Destination, Document, Failure, Report};
 
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::user::destination::Destination;
-use crate::user::document::Document;
 use crate::user::receipts::Summary;
 
 #[derive(Serialize, Deserialize)]

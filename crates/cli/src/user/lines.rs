@@ -1,9 +1,8 @@
 //! One line of a receipt, in words and as JSON.
 
 use serde_json::{Value, json};
-use switchyard_types::*;
-
-use crate::user::values::{show_tag, show_time, signed, with_texts};
+use switchyard_types::{Digest, LineRef, Operation, Outcome, Party, Transfer};
+use switchyard_user_io::values::{show_reason, show_tag, show_time, signed, with_texts};
 
 pub struct ShownLine<'a> {
     pub line: LineRef<'a>,
@@ -73,8 +72,4 @@ impl ShownLine<'_> {
 
 pub fn party_json(party: &Party) -> Value {
     with_texts(json!({"account": party.account, "net": signed(party.net)}), &["net"])
-}
-
-pub fn show_reason(reason: &[u8; 4]) -> String {
-    reason.escape_ascii().to_string()
 }

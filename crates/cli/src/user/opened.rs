@@ -2,10 +2,8 @@
 
 use serde_json::json;
 use switchyard_client::{Client, Proofs};
-use switchyard_types::*;
-
-use crate::failure::Failure;
-use crate::report::Report;
+use switchyard_types::{AccountId, FormatVersion, Outcome, PublicKey, ValidatorId};
+use switchyard_user_io::{Failure, Report};
 
 pub fn default_label(key: &PublicKey) -> String {
     format!("open-{:.48}", key.to_string())

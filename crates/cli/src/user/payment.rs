@@ -4,15 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use switchyard_client::{Client, Signer};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Action, Digest, Line, LineDetail, Operation, TestKey, Transfer};
+use switchyard_user_io::values::test_keys;
+use switchyard_user_io::{Destination, Failure, Manner, values};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::user::destination::Destination;
 use crate::user::receipts::Summary;
-use crate::user::sending::{Manner, earlier_run, send_as};
-use crate::user::signing::test_keys;
-use crate::user::values;
+use crate::user::sending::{earlier_run, send_as};
 
 #[derive(clap::Args)]
 pub struct SignerOptions {

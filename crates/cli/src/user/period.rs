@@ -2,9 +2,7 @@
 
 use switchyard_client::{Client, Error, Movement, Period, now};
 use switchyard_types::{Height, Timestamp};
-
-use crate::failure::Failure;
-use crate::user::values;
+use switchyard_user_io::{Failure, values};
 
 #[derive(clap::Args)]
 pub struct PeriodOptions {

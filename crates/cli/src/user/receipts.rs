@@ -8,15 +8,16 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use switchyard_client::{Client, Confirmation, Error};
-use switchyard_types::*;
+use switchyard_motions::words::describe_order;
+use switchyard_types::{
+    AccountId, AccountOrder, Action, Content, Entry, FirstResult, Header, Height, HoldId, INSTITUTION_FENCES,
+    LineRef, Operation, Outcome, Receipt, SubmissionId, Timestamp, encode, hold_id,
+};
+use switchyard_user_io::causes::{LAPSED, LAPSED_ADVICE};
+use switchyard_user_io::values::show_time;
+use switchyard_user_io::{Destination, Document, Exit, Failure, Report};
 
-use crate::failure::{Exit, Failure};
-use crate::report::Report;
-use crate::user::destination::Destination;
-use crate::user::document::Document;
 use crate::user::lines::ShownLine;
-use crate::user::motion_file::Business;
-use crate::user::values::show_time;
 
 /// A summary lists no more transfers than this.
 const LINES_SHOWN_MAX: usize = 20;
@@ -33,11 +34,6 @@ impl Document for ReceiptFile {
     const FORMAT: &str = "switchyard receipt";
     const VERSION: u32 = 1;
 }
-
-/// The error of a [`Run::RepeatOrNew`], and what it means.
-pub const LAPSED: &str = "used_before_upgrade";
-pub const LAPSED_ADVICE: &str = "the name was used for the same contents over a week ago, under release 0.3.0, and \
-    what is shown is that run's result. If you mean a new payment, give it a new name";
 
 /// How a run of a command stands to the submission that it reports.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -302,97 +298,6 @@ fn describe(action: &Action, lines: &[ShownLine], outcomes: &[Outcome]) -> Strin
         let _ = writeln!(text, "and {} more, which --json lists", outcomes.len() - lines.len());
     }
     text
-}
-
-pub fn describe_order(order: &MemberOrder) -> String {
-    match order {
-        _ if *order == MemberOrder::RESUME => "resumes its accounts".into(),
-        MemberOrder::OpenAccounts { key, currency, count } => {
-            format!("opens {count} account(s) in currency {currency} under the key {key}")
-        }
-        MemberOrder::Activate(approved) => format!("submits the motion to {}", approved.motion.describe()),
-        MemberOrder::ChangeMembers(approved) => {
-            format!("submits the motion to {}", describe_membership_motion(&approved.motion))
-        }
-        MemberOrder::PostContact(contact) => format!("posts {}", describe_contact(contact)),
-        MemberOrder::Registry(order) => super::registry::describe_registry_order(order),
-        MemberOrder::ImportNames(_) => "import the old names".into(),
-        MemberOrder::SetCurrency(approved) => {
-            format!("submits the motion to {}", describe_currency_motion(&approved.motion))
-        }
-        MemberOrder::OpenAccount { key } => format!("opens an account under the key {key}"),
-        MemberOrder::FreezeAccount { account, frozen: true } => format!("freezes account {account}"),
-        MemberOrder::FreezeAccount { account, frozen: false } => format!("unfreezes account {account}"),
-        MemberOrder::RekeyAccount { account, key } => format!("gives account {account} the key {key}"),
-        MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
-            format!("gives its validator the key {key}")
-        }
-        MemberOrder::Switch(approved) => {
-            format!("submits the motion to {}", describe_motion(&approved.motion))
-        }
-        MemberOrder::ChangeOperator(approved) => {
-            format!("submits the motion to {}", describe_operator_change(&approved.motion))
-        }
-    }
-}
-
-pub fn describe_motion(motion: &Motion) -> String {
-    let Switch { protocol, model, height } = &motion.switch;
-    let verb = if motion.cancel { "cancel the switch" } else { "switch" };
-    format!("{verb} to {} ({}) at height {height}", protocol.escape_debug(), describe_model(*model))
-}
-
-pub fn describe_operator_change(OperatorChange { member, key, .. }: &OperatorChange) -> String {
-    format!("give member {member} the operator key {key}")
-}
-
-pub fn describe_membership_motion(MembershipMotion { member, change, .. }: &MembershipMotion) -> String {
-    match change {
-        MembershipChange::Admit(application) => {
-            let Member { name, validator_key, operator_key } = &application.member;
-            format!(
-                "admit {name:?} as member {member}, with the validator key {validator_key}, the operator key {operator_key}, {}",
-                describe_contact(&application.contact)
-            )
-        }
-        MembershipChange::Retire { successor: Some(successor) } => {
-            format!("retire member {member}, and give member {successor} the care of its accounts")
-        }
-        MembershipChange::Retire { successor: None } => {
-            format!("retire member {member}, and freeze all its accounts")
-        }
-    }
-}
-
-pub fn describe_contact(Contact { peer, api, api_certificates, client_certificates }: &Contact) -> String {
-    let address = |kind, address: &Option<String>| {
-        Some(format!("the {kind} address {}", address.as_ref()?.escape_debug()))
-    };
-    let listed =
-        |kind, list: &Option<Vec<Digest>>| Some(format!("{} {kind} certificate(s)", list.as_ref()?.len()));
-    let parts = [
-        address("peer", peer),
-        address("API", api),
-        listed("API", api_certificates),
-        listed("client", client_certificates),
-    ];
-    Vec::from_iter(parts.into_iter().flatten()).join(", ")
-}
-
-pub fn describe_currency_motion(
-    CurrencyMotion { currency, code, exponent, issuer, key, .. }: &CurrencyMotion,
-) -> String {
-    format!(
-        "make currency {currency} {}, with {exponent} decimal places, and let member {issuer} issue it with the key {key}",
-        code.escape_debug()
-    )
-}
-
-pub fn describe_model(model: FaultModel) -> &'static str {
-    match model {
-        FaultModel::Crash => "crash faults only",
-        FaultModel::Byzantine => "Byzantine faults",
-    }
 }
 
 #[cfg(test)]

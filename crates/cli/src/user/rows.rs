@@ -2,9 +2,8 @@
 
 use serde::{Serialize, Serializer};
 use switchyard_client::Row;
-use switchyard_types::*;
-
-use crate::user::values::{show_tag, show_time};
+use switchyard_types::{AccountId, Digest, Height};
+use switchyard_user_io::values::{show_tag, show_time};
 
 /// The columns of [`Cells::details`], which end each row.
 pub const DETAIL_COLUMNS: [&str; 7] = ["account", "operation", "hold", "tag", "digest", "return", "linked"];

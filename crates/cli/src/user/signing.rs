@@ -3,16 +3,11 @@
 use std::path::PathBuf;
 
 use switchyard_client::{Client, Signer};
-use switchyard_types::*;
-
-use crate::failure::Failure;
-
-/// The test network's keys, or the error for an option that only a test network can do without.
-pub fn test_keys(genesis: &Genesis, option: &str) -> Result<TestNetwork, Failure> {
-    genesis
-        .test
-        .ok_or_else(|| Failure::input("usage", format!("{option} is needed, except on a test network")))
-}
+use switchyard_motions::members::{check_member, operators_after};
+use switchyard_motions::{Business, MotionFile};
+use switchyard_types::{Genesis, PublicKey, TestKey, ValidatorId};
+use switchyard_user_io::values::test_keys;
+use switchyard_user_io::{Failure, Report};
 
 /// Who signs a member's order.
 #[derive(clap::Args, Clone)]
@@ -90,31 +85,28 @@ fn present(client: &Client, member: ValidatorId) -> ValidatorId {
     [member].into_iter().chain(numbers).find_map(|member| roster.keeper(member)).unwrap_or(member)
 }
 
-/// The members' operator keys once the block `newest` is final, as the chain proves them.
-pub async fn operators_after(client: &Client, newest: &Header) -> Result<Vec<PublicKey>, Failure> {
-    client.epoch(newest.next_epoch.as_ref().map_or(newest.epoch, |next| next.number)).await?;
-    Ok(client.epochs().operators().to_vec())
+/// Add a member's approval to a motion. Works offline
+#[derive(clap::Args)]
+pub struct ApproveArgs {
+    file: PathBuf,
+    #[command(flatten)]
+    operator: OperatorOptions,
+    /// The folder with the network's genesis.json, and your checkpoint.json if you have one
+    #[arg(long, value_name = "DIR", env = "SWITCHYARD_NET")]
+    pub net: PathBuf,
 }
 
-/// The generation that a live quorum is in.
-pub async fn live_generation(client: &Client) -> Result<Generation, Failure> {
-    operators_after(client, &client.latest_header().await?).await?;
-    Ok(client.epochs().generation())
-}
+impl ApproveArgs {
+    pub fn approve<M: Business>(self) -> Result<Report, Failure> {
+        self.approve_if::<M>(|_, _| Ok(()))
+    }
 
-/// Refuses a member that has no seat now.
-pub async fn require_seat(client: &Client, member: ValidatorId) -> Result<ValidatorId, Failure> {
-    client.latest_header().await?;
-    check_member(client.committee().numbers(), member)?;
-    client
-        .committee()
-        .has(member)
-        .then_some(member)
-        .ok_or_else(|| Failure::input("usage", format!("member {member} has retired")))
-}
-
-pub fn check_member(members: usize, member: ValidatorId) -> Result<ValidatorId, Failure> {
-    let message =
-        || format!("there is no member {member}: they count from 0, and this network has {members}");
-    (member.index() < members).then_some(member).ok_or_else(|| Failure::input("usage", message()))
+    /// Signs only if `confirm` passes the motion.
+    pub fn approve_if<M: Business>(
+        self,
+        confirm: impl FnOnce(&MotionFile<M>, &Genesis) -> Result<(), Failure>,
+    ) -> Result<Report, Failure> {
+        let signer = |genesis: &Genesis, keys: &[PublicKey]| self.operator.operator(genesis, keys, None);
+        MotionFile::approve(&self.file, &self.net, signer, confirm)
+    }
 }

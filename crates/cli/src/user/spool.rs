@@ -3,9 +3,8 @@
 use std::io::{self, Seek, Write};
 
 use serde::Serialize;
+use switchyard_user_io::Failure;
 use tempfile::SpooledTempFile;
-
-use crate::failure::Failure;
 
 /// More than this goes to a temporary file.
 const MEMORY_BYTES_MAX: usize = 4 << 20;

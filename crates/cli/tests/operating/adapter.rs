@@ -4,10 +4,10 @@
 #[path = "../paying/adapter/iso_banks/mod.rs"]
 mod iso_banks;
 #[path = "../paying/adapter/messages.rs"]
-mod messages;
+pub mod messages;
 #[allow(dead_code, reason = "the payers' tests use the rest")]
 #[path = "../paying/adapter/service.rs"]
-mod service;
+pub mod service;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -22,7 +22,7 @@ use crate::fixture::{Net, signal};
 use crate::given_up::{ALL, Doomed};
 
 #[test]
-fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
+fn an_adapter_forgets_what_a_rollback_has_undone_and_pays_it_once_more() {
     let mut doomed = Doomed::start();
     let start = |doomed: &Doomed, member: u32| {
         let line = format!("adapter --member {member} --dir a{member} --listen 127.0.0.1:0 --timeout 100");
@@ -75,7 +75,7 @@ fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
 }
 
 #[test]
-fn a_bank_whose_record_is_reopened_with_another_account_after_a_loss_learns_that_accounts_past() {
+fn a_bank_whose_record_is_reopened_with_another_account_after_a_rollback_learns_that_accounts_past() {
     const BANK: &str = "AAAADEFF";
     let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     spec.test.opening_balance = 1000;
@@ -122,7 +122,7 @@ fn a_bank_whose_record_is_reopened_with_another_account_after_a_loss_learns_that
 }
 
 #[test]
-fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses_no_key() {
+fn messages_and_currencies_that_a_rollback_has_undone_are_forgotten_and_a_pause_uses_no_key() {
     let mut doomed = Doomed::of(Net::start(10_000));
     doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
     let port = Host::free_on_loopback(1).unwrap()[0].port;
@@ -153,7 +153,7 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
         assert!((0..5000).any(is_ready), "the adapter never became ready");
     }
     let inbox = |bank: &Adapter, query: &str| bank.get(&format!("/v1/iso20022/inbox?{query}")).json(200);
-    let letters = |bank: &Adapter| inbox(bank, "after=0")["letters"].as_array().unwrap().len();
+    let inbox_messages = |bank: &Adapter| inbox(bank, "after=0")["letters"].as_array().unwrap().len();
     let deliver = |kind, number| {
         let (payer, cursor) = (a.http.clone(), inbox(&b, "after=0")["cursor"].take());
         let paying = std::thread::spawn(move || send(&payer, &message(kind, number)));
@@ -164,8 +164,8 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
         assert_eq!(a.get(&format!("/v1/accounts/{}", added["account"])).json(200)["currency"], code[..3]);
     };
 
-    let (kept, letter) = deliver("008", 1);
-    doomed.back_up(&letter["height"]);
+    let (kept, inbox_message) = deliver("008", 1);
+    doomed.back_up(&inbox_message["height"]);
     expect(&send(&b, &message("002", 1)), "<TxSts>ACSC<");
     expect(&kept.join().unwrap(), SETTLED);
     let (undone, _) = deliver("008", 2);
@@ -180,7 +180,7 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
     expect(&send(&a, &message("028", 1)), "<TxSts>PDNG<");
     expect(&send(&a, &message("028", 2)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
     expect(&send(&b, &message("004", 1)), &rejected("NOOR"));
-    assert_eq!(letters(&b), 1);
+    assert_eq!(inbox_messages(&b), 1);
     expect(&send(&b, &message("002", 1)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>paused");
     expect(&send(&b, &message("002", 2)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
     for (kind, number) in [("008", 2), ("009", 3)] {
@@ -201,11 +201,11 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
     // It gets the number that the francs had.
     add_currency(&doomed, "JPY:0");
     drop(b);
-    assert_eq!(letters(&start(&doomed, 3)), 3);
+    assert_eq!(inbox_messages(&start(&doomed, 3)), 3);
 }
 
 #[test]
-fn after_a_loss_a_rejection_stands_and_the_line_of_an_undone_rival_does_not() {
+fn after_a_rollback_a_rejection_stands_and_the_line_of_an_undone_rival_does_not() {
     let mut doomed = Doomed::start();
     let start = |doomed: &Doomed| {
         Adapter::start(
@@ -238,7 +238,7 @@ fn after_a_loss_a_rejection_stands_and_the_line_of_an_undone_rival_does_not() {
 }
 
 #[test]
-fn a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone() {
+fn a_reader_of_the_inbox_can_tell_which_messages_a_rollback_has_undone() {
     use self::iso_banks::*;
 
     let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
@@ -247,19 +247,19 @@ fn a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone() {
     doomed.back_up(&doomed.pay(2)["height"]);
     let (message, cursor) = (pacs_009(A, C, &uetr(1)).replace("EUR", "XXX"), &mut "0".to_string());
     expect(&send(&a, &message), "<TxSts>ACSC<");
-    let undone = await_letter(&c, cursor, &uetr(1));
+    let undone = await_inbox_message(&c, cursor, &uetr(1));
 
     doomed.recover(&ALL);
     a.accept_gaps();
     expect(&send(&a, &message), "<TxSts>ACSC<");
-    let (standing, page) = (await_letter(&c, cursor, &uetr(1)), inbox(&c, "after=0"));
-    assert_eq!(page["letters"], json!([standing]));
-    assert_ne!(standing["generation"], undone["generation"]);
-    assert_eq!(standing["generation"], page["generation"]);
+    let (canonical, page) = (await_inbox_message(&c, cursor, &uetr(1)), inbox(&c, "after=0"));
+    assert_eq!(page["letters"], json!([canonical]));
+    assert_ne!(canonical["generation"], undone["generation"]);
+    assert_eq!(canonical["generation"], page["generation"]);
     let kept = &page["kept_heights"][undone["generation"].as_str().unwrap()];
     assert!(kept.as_u64().unwrap() < undone["height"].as_u64().unwrap());
 
-    // An adapter that reaches no validator cannot know of a further loss.
+    // An adapter that reaches no validator cannot know of a further rollback.
     drop(c);
     let impatient = |line: &str| doomed.net.folder.command(&line.replace("--timeout 100", "--timeout 3"));
     let c = banks.start_by(impatient, &doomed.net.folder, 2, "c");
@@ -299,7 +299,7 @@ fn a_caller_gets_the_receipt_of_its_own_line_from_before_the_upgrade() {
     assert!(fetch_old_receipts().iter().all(|reply| reply.status != 403), "the caller's own line is refused");
 }
 
-/// Runs `test` with both banks' adapters and the pacs.008, once a loss has undone its accept and its hold has expired.
+/// Runs `test` with both banks' adapters and the pacs.008, once a rollback has undone its accept and its hold has expired.
 fn after_an_undone_accept(test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter; 2], &str)) {
     use self::iso_banks::*;
 
@@ -321,14 +321,14 @@ fn after_an_undone_accept(test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter
 /// A known issue: the key cannot be freed, since another adapter may have called the payment rejected.
 #[test]
 #[should_panic(expected = "the payment needs a new UETR")]
-fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
+fn an_instant_payment_whose_accept_a_rollback_has_undone_can_be_sent_again() {
     use self::iso_banks::*;
 
     after_an_undone_accept(|doomed, _, [a, c], message| {
         let reply = std::thread::scope(|scope| {
             let paying = scope.spawn(|| send(&a, message));
-            let has_letter = || inbox(&c, "after=0")["letters"] != json!([]);
-            doomed.net.folder.await_status(|_| paying.is_finished() || has_letter());
+            let has_inbox_message = || inbox(&c, "after=0")["letters"] != json!([]);
+            doomed.net.folder.await_status(|_| paying.is_finished() || has_inbox_message());
             if !paying.is_finished() {
                 expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(1))])), "<TxSts>ACSC<");
             }
@@ -346,11 +346,11 @@ fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
 
 /// The first adapter runs throughout, and so has seen the accept.
 #[test]
-fn an_instant_payment_whose_accept_a_loss_has_undone_stays_rejected_at_both_adapters() {
+fn an_instant_payment_whose_accept_a_rollback_has_undone_stays_rejected_at_both_adapters() {
     use self::iso_banks::*;
 
     after_an_undone_accept(|doomed, banks, [a, c], message| {
-        assert_eq!(inbox(&c, "after=0")["letters"], json!([]), "the letter has outlasted its hold");
+        assert_eq!(inbox(&c, "after=0")["letters"], json!([]), "the inbox message has outlasted its hold");
         let enquiry = pacs_028(&[&original(&uetr(1)), &agents(A, C)]);
         let expect_rejected = |adapter: &Adapter| {
             [&enquiry, message].iter().for_each(|its| expect(&send(adapter, its), &rejected("AB05")));
@@ -370,7 +370,7 @@ fn an_instant_payment_whose_accept_a_loss_has_undone_stays_rejected_at_both_adap
 }
 
 #[test]
-fn an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_at_the_first_adapter() {
+fn an_instant_payment_that_a_standby_has_called_rejected_after_a_rollback_stays_so_at_the_first_adapter() {
     after_an_undone_accept(|doomed, banks, [a, _c], message| {
         drop(a);
         for dir in ["standby", "a"] {
@@ -381,7 +381,7 @@ fn an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_a
 }
 
 #[test]
-fn an_enquiry_gives_a_rejection_that_a_loss_has_undone() {
+fn an_enquiry_gives_a_rejection_that_a_rollback_has_undone() {
     use self::iso_banks::*;
 
     let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
@@ -427,9 +427,9 @@ fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     assert_eq!(doomed.run("balance 9").done()["balance"], 1100, "the rejected key has paid");
 }
 
-/// The backup has come further on the first chain than the adapter on the second, and a second loss gives up both.
+/// The backup has come further on the first chain than the adapter on the second, and a second rollback gives up both.
 #[test]
-fn an_accepted_loss_does_not_cover_a_backup_that_has_read_another_undone_chain() {
+fn an_accepted_rollback_does_not_cover_a_backup_that_has_read_another_undone_chain() {
     let mut doomed = Doomed::start();
     let start = |doomed: &Doomed| {
         Adapter::start(
@@ -496,7 +496,7 @@ fn prune_up_to(recovery: switchyard_types::Height, doomed: &mut Doomed, adapter:
 }
 
 #[test]
-fn cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned() {
+fn cursors_from_before_a_rollback_are_judged_although_their_blocks_are_pruned() {
     let mut doomed = Doomed::start();
     let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
     let adapter = Adapter::start(doomed.net.folder.command(line));
@@ -521,9 +521,9 @@ fn cursors_from_before_a_loss_are_judged_although_their_blocks_are_pruned() {
     assert_eq!(adapter.follow(&mut given_up.json(409)["cursor"].as_str().unwrap().into()).len(), 0);
 }
 
-/// A loss of version 5 says which blocks may have had rivals. An earlier one does not.
+/// A rollback of version 5 says which blocks may have had rivals. An earlier one does not.
 #[test]
-fn a_cursor_at_an_undone_rival_is_refused_although_the_blocks_that_stand_are_pruned() {
+fn a_cursor_at_an_undone_rival_is_refused_although_the_canonical_blocks_are_pruned() {
     let mut doomed = doomed_in_version_4();
     doomed.back_up(&doomed.pay(2)["height"]);
     doomed.pay(3);
@@ -539,25 +539,25 @@ fn a_cursor_at_an_undone_rival_is_refused_although_the_blocks_that_stand_are_pru
 }
 
 #[test]
-fn the_line_of_an_undone_rival_goes_although_the_block_that_stands_is_pruned() {
+fn the_line_of_an_undone_rival_goes_although_the_canonical_block_is_pruned() {
     let (doomed, adapter) = keep_a_rivals_line(1, true);
     let reply = adapter.get("/v1/payments/undone?from=2");
     assert_ne!(reply.status, 200, "the undone line is shown as settled");
     reply.fails(503, "history_missing");
-    // The block that stands may have the same payment.
+    // The canonical block may have the same payment.
     adapter.pay("undone", &rival_order()).fails(503, "history_missing");
     assert_eq!(adapter.pay("later", &rival_order()).json(200)["repeat"], true);
     assert_eq!(doomed.run("balance 9").done()["balance"], 1001);
 }
 
 #[test]
-fn the_line_of_an_earlier_undone_rival_goes_although_the_block_that_stands_is_pruned() {
+fn the_line_of_an_earlier_undone_rival_goes_although_the_canonical_block_is_pruned() {
     let (_doomed, adapter) = keep_a_rivals_line(2, true);
     assert_ne!(adapter.get("/v1/payments/undone?from=2").status, 200, "the undone line is shown as settled");
 }
 
 #[test]
-fn the_line_of_an_undone_rival_goes_although_no_recovery_that_stands_follows_it() {
+fn the_line_of_an_undone_rival_goes_although_no_canonical_recovery_follows_it() {
     let (_doomed, adapter) = keep_a_rivals_line(2, false);
     assert_ne!(adapter.get("/v1/payments/undone?from=2").status, 200, "the undone line is shown as settled");
 }
@@ -610,9 +610,9 @@ fn keep_a_rivals_line(depth: u64, is_pruned: bool) -> (Doomed, Adapter) {
     (doomed, adapter)
 }
 
-/// Such a loss names only the last block on which it has built.
+/// Such a rollback names only the last block on which it has built.
 #[test]
-fn a_cursor_that_cannot_be_checked_after_a_loss_of_version_4_is_too_old() {
+fn a_cursor_that_cannot_be_checked_after_a_rollback_of_version_4_is_too_old() {
     let mut doomed = doomed_in_version_4();
     let start = |doomed: &Doomed, dir: &str| {
         let line = format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0 --timeout 100");
@@ -646,7 +646,7 @@ fn doomed_in_version_4() -> Doomed {
 }
 
 #[test]
-fn running_adapters_forget_a_record_that_a_loss_has_undone_and_hold_nothing_for_a_suspended_sponsor() {
+fn running_adapters_forget_a_record_that_a_rollback_has_undone_and_hold_nothing_for_a_suspended_sponsor() {
     use self::iso_banks::*;
 
     let mut doomed = Doomed::of(Net::start(10_000));
@@ -682,7 +682,7 @@ fn running_adapters_forget_a_record_that_a_loss_has_undone_and_hold_nothing_for_
     expect(&send(&a, &pacs_009(A, B, &uetr(2))), REPEATED);
     expect(&send(&a, &pacs_009(A, C, &uetr(3))), SETTLED);
     expect(&send(&c, &pacs_009(C, B, &uetr(5))), SETTLED);
-    await_letter(&b, &mut "0".into(), &uetr(5));
+    await_inbox_message(&b, &mut "0".into(), &uetr(5));
     assert_eq!(
         [1, 2].map(|its| doomed.run(&format!("balance {its}")).done()["balance"].take()),
         [10_503, 10_000]

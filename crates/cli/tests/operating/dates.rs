@@ -225,7 +225,7 @@ fn a_recovery_among_wrong_clocks_moves_no_block_time_and_ends_the_undone_payment
 
 /// The undone id is dated by block time, which is later than the decision.
 #[test]
-fn a_loss_ends_undone_payments_while_block_time_is_ahead() {
+fn a_rollback_ends_undone_payments_while_block_time_is_ahead() {
     let mut aged = Aged::start();
     aged.put_block_time_ahead();
     aged.back_up();
@@ -236,7 +236,7 @@ fn a_loss_ends_undone_payments_while_block_time_is_ahead() {
 }
 
 #[test]
-fn a_loss_ends_the_ids_of_a_payer_with_a_right_clock_although_no_kept_block_is_ahead() {
+fn a_rollback_ends_the_ids_of_a_payer_with_a_right_clock_although_no_kept_block_is_ahead() {
     let mut aged = Aged::start();
     aged.put_block_time_ahead();
     let undone = aged.pay(300, &ALL);

@@ -58,7 +58,7 @@ fn after_two_new_operator_keys_of(mut doomed: Doomed) -> Doomed {
     }
     doomed.await_height(&doomed.pay(2)["height"]);
     doomed.run("checkpoint --out later.json").done();
-    crate::losses::await_noted(&doomed, &ALL, |handoffs, _| handoffs.len() >= 2);
+    crate::rollbacks::await_noted(&doomed, &ALL, |handoffs, _| handoffs.len() >= 2);
     doomed.net.processes.kill_all();
     doomed
 }
@@ -100,7 +100,7 @@ fn assert_validators_refuse_the_founding_keys(doomed: &Doomed, file: &str) {
 }
 
 #[test]
-fn only_the_newest_operator_keys_approve_a_loss() {
+fn only_the_newest_operator_keys_approve_a_rollback() {
     let mut doomed = after_two_new_operator_keys();
     doomed.restore(&ALL);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
@@ -117,7 +117,7 @@ fn only_the_newest_operator_keys_approve_a_loss() {
 
 /// Validators of release 0.8.0 count by the keys of the kept block.
 #[test]
-fn before_version_5_a_loss_needs_a_quorum_of_the_old_operator_keys_and_one_of_the_new() {
+fn before_version_5_a_rollback_needs_a_quorum_of_the_old_operator_keys_and_one_of_the_new() {
     let mut doomed = after_two_new_operator_keys_of(in_version_4());
     doomed.restore(&ALL);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
@@ -152,7 +152,7 @@ fn a_member_without_the_drafters_checkpoint_can_check_the_decision() {
 }
 
 #[test]
-fn the_validators_checkpoints_tell_the_drafter_what_a_loss_undoes() {
+fn the_validators_checkpoints_tell_the_drafter_what_a_rollback_undoes() {
     let mut doomed = after_two_new_operator_keys();
     let path = |doomed: &Doomed, name: &str| doomed.net.folder.path(name);
     ALL.iter().for_each(|its| fs::remove_file(path(&doomed, &format!("validator-{its}/epochs"))).unwrap());
@@ -196,7 +196,7 @@ pub fn rekey(doomed: &mut Doomed, member: u16) {
             "validator rekey --member {member} --new-key {member}.key --accept-stall --checkpoint stored.json"
         ))
         .done();
-    crate::losses::await_noted(doomed, &[(member + 1) % 4], |handoffs, _| {
+    crate::rollbacks::await_noted(doomed, &[(member + 1) % 4], |handoffs, _| {
         handoffs.iter().filter(|its| its.begins_era()).count() > member.into()
     });
     doomed.net.processes.kill(ValidatorId(member));
@@ -231,14 +231,14 @@ pub fn swap_keys(doomed: &Doomed, member: u16) {
         .for_each(|(from, to)| fs::rename(from, to).unwrap());
 }
 
-/// Before version 5 the loss goes back to the old keys.
+/// Before version 5 the rollback goes back to the old keys.
 #[test]
 fn a_late_validator_remembers_that_its_checkpoint_was_given_up() {
-    return_late_after_a_loss_of_all_keys(in_version_4());
-    return_late_after_a_loss_of_all_keys(Doomed::start());
+    return_late_after_a_rollback_of_all_keys(in_version_4());
+    return_late_after_a_rollback_of_all_keys(Doomed::start());
 }
 
-fn return_late_after_a_loss_of_all_keys(mut doomed: Doomed) {
+fn return_late_after_a_rollback_of_all_keys(mut doomed: Doomed) {
     let late = ValidatorId(3);
     ALL.into_iter().for_each(|member| rekey(&mut doomed, member));
     doomed.run("checkpoint --out checkpoint.json").done();
@@ -261,7 +261,7 @@ fn replace_operator_key(doomed: &Doomed, signers: &mut [String; 4], member: usiz
     doomed.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
     signers.iter().for_each(|signer| _ = doomed.run(&format!("operator approve {file} {signer}")).done());
     doomed.run(&format!("operator submit {file} --member 0 --checkpoint stored.json")).done();
-    crate::losses::await_noted(doomed, &ALL, |handoffs, _| {
+    crate::rollbacks::await_noted(doomed, &ALL, |handoffs, _| {
         handoffs.iter().filter(|its| its.begins_era()).count() == era
     });
     signers[member] = format!("--key {name}");
@@ -291,15 +291,15 @@ pub fn undo_keys_of_both_kinds(doomed: &mut Doomed, running: &[u16]) {
 
 #[test]
 fn a_running_client_goes_back_to_old_keys_of_both_kinds_by_the_later_approvals() {
-    follow_a_loss_of_keys_of_both_kinds(in_version_4());
+    follow_a_rollback_of_keys_of_both_kinds(in_version_4());
 }
 
 #[test]
-fn a_running_client_goes_over_to_a_loss_once_the_new_keys_have_confirmed_it() {
-    follow_a_loss_of_keys_of_both_kinds(Doomed::start());
+fn a_running_client_goes_over_to_a_rollback_once_the_new_keys_have_confirmed_it() {
+    follow_a_rollback_of_keys_of_both_kinds(Doomed::start());
 }
 
-fn follow_a_loss_of_keys_of_both_kinds(mut doomed: Doomed) {
+fn follow_a_rollback_of_keys_of_both_kinds(mut doomed: Doomed) {
     let runtime = Runtime::new().unwrap();
     replace_keys_of_both_kinds(&mut doomed);
     let client = doomed.client(&runtime);
@@ -327,7 +327,7 @@ fn a_late_validator_remembers_that_keys_of_both_kinds_were_given_up() {
 
 /// Only validator 0 has kept the proofs. A liar with stolen keys could show the same, so the new key is not taken.
 #[test]
-fn a_loss_freezes_the_accounts_whose_orders_only_replaced_keys_prove() {
+fn a_rollback_freezes_the_accounts_whose_orders_only_replaced_keys_prove() {
     let mut doomed = Doomed::start();
     let key = doomed.run("keygen --out new.key").done()["public_key"].take();
     let new_key = format!("rekey 8 --public-key {}", key.as_str().unwrap());
@@ -345,10 +345,10 @@ fn a_loss_freezes_the_accounts_whose_orders_only_replaced_keys_prove() {
 }
 
 #[test]
-fn an_undone_newcomer_approves_a_second_loss() {
+fn an_undone_newcomer_approves_a_second_rollback() {
     let mut doomed = Doomed::start();
     crate::members::admit(&mut doomed.net, 4);
-    crate::losses::await_noted(&doomed, &ALL, |handoffs, _| handoffs.iter().any(|its| its.begins_era()));
+    crate::rollbacks::await_noted(&doomed, &ALL, |handoffs, _| handoffs.iter().any(|its| its.begins_era()));
     for (file, restored) in [("first.json", &ALL[..3]), ("second.json", &ALL[..])] {
         doomed.net.processes.kill_all();
         doomed.restore(restored);
@@ -361,7 +361,7 @@ fn an_undone_newcomer_approves_a_second_loss() {
 }
 
 #[test]
-fn a_loss_keeps_the_orders_that_one_validator_can_prove() {
+fn a_rollback_keeps_the_orders_that_one_validator_can_prove() {
     let mut doomed = Doomed::start();
     let key = doomed.run("keygen --out new.key").done()["public_key"].take();
     for order in ["freeze 4", "unfreeze 4", &format!("rekey 8 --public-key {}", key.as_str().unwrap())] {
@@ -384,7 +384,7 @@ pub fn await_orders(folder: &Folder, validator: u16) {
 }
 
 #[test]
-fn a_loss_keeps_an_order_that_only_an_undone_newcomer_can_prove() {
+fn a_rollback_keeps_an_order_that_only_an_undone_newcomer_can_prove() {
     let mut doomed = Doomed::start();
     crate::members::admit(&mut doomed.net, 4);
     doomed.net.folder.await_status(|status| status["voters"] == 5);
@@ -400,9 +400,9 @@ fn a_loss_keeps_an_order_that_only_an_undone_newcomer_can_prove() {
     assert_eq!(proposed["undone"]["salvage"]["orders"], json!([[0, {"freeze": {"account": 0}}]]));
 }
 
-/// The proofs are gone by the second loss, which goes back to the same backups.
+/// The proofs are gone by the second rollback, which goes back to the same backups.
 #[test]
-fn a_second_loss_keeps_what_the_first_has_kept() {
+fn a_second_rollback_keeps_what_the_first_has_kept() {
     let mut doomed = Doomed::start();
     doomed.run("account freeze 4 --member 0").done();
     await_orders(&doomed.net.folder, 0);
@@ -429,7 +429,7 @@ fn active_version(folder: &Folder) -> FormatVersion {
 
 /// The backups are of version 3. So many validators hold the proof of each freeze that it is believed on their word.
 #[test]
-fn a_loss_activates_no_version_and_brings_back_no_order_that_an_earlier_loss_has_undone() {
+fn a_rollback_activates_no_version_and_brings_back_no_order_that_an_earlier_rollback_has_undone() {
     let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
     let lose = |doomed: &mut Doomed, file: &str| {
         doomed.await_height(&doomed.pay(2)["height"]);
@@ -454,7 +454,7 @@ fn a_loss_activates_no_version_and_brings_back_no_order_that_an_earlier_loss_has
 
 /// The download of a snapshot leaves the file `orders` as it is, which the test does by putting a copy back.
 #[test]
-fn a_loss_keeps_no_order_that_was_overtaken_in_blocks_that_went_unnoted() {
+fn a_rollback_keeps_no_order_that_was_overtaken_in_blocks_that_went_unnoted() {
     let mut doomed = Doomed::start();
     let [stale, new] = ["stale", "new"]
         .map(|its| doomed.run(&format!("keygen --out {its}.key")).done()["public_key"].take());
@@ -489,7 +489,7 @@ fn a_loss_keeps_no_order_that_was_overtaken_in_blocks_that_went_unnoted() {
 }
 
 #[test]
-fn a_loss_keeps_a_new_validator_key() {
+fn a_rollback_keeps_a_new_validator_key() {
     let mut doomed = Doomed::start();
     rekey(&mut doomed, 0);
     doomed.recover(&[1, 2, 3]);
@@ -511,13 +511,13 @@ fn have_two_seal(
     });
 }
 
-/// Validators 0 and 1 seal a loss that keeps the new key of validator 3. The quorum needs that one once validator 2 has died.
+/// Validators 0 and 1 seal a rollback that keeps the new key of validator 3. The quorum needs that one once validator 2 has died.
 #[test]
-fn a_half_sealed_loss_is_finished_with_the_old_key_and_followed_up_with_the_new_one() {
+fn a_half_sealed_rollback_is_finished_with_the_old_key_and_followed_up_with_the_new_one() {
     let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
     doomed.run("keygen --out 3.key").done();
     doomed.run("validator rekey --member 3 --new-key 3.key --accept-stall --checkpoint stored.json").done();
-    crate::losses::await_noted(&doomed, &[0, 1, 2], |handoffs, _| !handoffs.is_empty());
+    crate::rollbacks::await_noted(&doomed, &[0, 1, 2], |handoffs, _| !handoffs.is_empty());
     doomed.net.processes.kill_all();
     doomed.restore(&ALL);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
@@ -542,7 +542,7 @@ fn a_half_sealed_loss_is_finished_with_the_old_key_and_followed_up_with_the_new_
     doomed.pay(2);
 }
 
-/// Validators 0 and 1 have their own disks, and seal a decision without loss. The third that it names has stopped before that,
+/// Validators 0 and 1 have their own disks, and seal a decision without a rollback. The third that it names has stopped before that,
 /// and is back once the `restarted` are.
 fn after_an_interrupted_recovery(restarted: &[u16]) -> (Net, Ran) {
     let (mut net, runtime) = (Net::start(10), Runtime::new().unwrap());
@@ -583,15 +583,15 @@ fn the_sealers_of_an_interrupted_recovery_still_have_their_own_disks() {
 
 /// A known issue. Its log says only that it must not vote, as it does after a lost disk.
 #[test]
-#[should_panic(expected = "the members must accept a loss")]
+#[should_panic(expected = "the members must accept a rollback")]
 fn known_bug_a_sealer_of_an_interrupted_recovery_counts_as_a_lost_disk_once_it_restarts() {
     let (_net, proposed) = after_an_interrupted_recovery(&[1, 2]);
-    assert_ne!(proposed.json["error"], "may_lose_receipts", "the members must accept a loss");
+    assert_ne!(proposed.json["error"], "may_lose_receipts", "the members must accept a rollback");
 }
 
 /// The members follow the runbook, so every machine starts with the newest checkpoint. Validator 1 has no backup.
 #[test]
-fn a_loss_keeps_the_validator_keys_whose_old_ones_its_quorum_needs() {
+fn a_rollback_keeps_the_validator_keys_whose_old_ones_its_quorum_needs() {
     let mut doomed = Doomed::start();
     [0, 1].into_iter().for_each(|member| rekey(&mut doomed, member));
     doomed.run("checkpoint --out checkpoint.json").done();
@@ -624,7 +624,7 @@ fn a_loss_keeps_the_validator_keys_whose_old_ones_its_quorum_needs() {
 
 /// Nothing that survives holds the order.
 #[test]
-fn a_frozen_account_that_no_validator_remembers_does_not_pay_after_a_loss() {
+fn a_frozen_account_that_no_validator_remembers_does_not_pay_after_a_rollback() {
     let mut doomed = Doomed::start();
     doomed.await_height(&doomed.run("account freeze 0 --member 0").done()["height"]);
     forget_orders(&mut doomed);
@@ -634,7 +634,7 @@ fn a_frozen_account_that_no_validator_remembers_does_not_pay_after_a_loss() {
 
 /// Nothing that survives holds the order.
 #[test]
-fn a_replaced_key_that_no_validator_remembers_does_not_pay_after_a_loss() {
+fn a_replaced_key_that_no_validator_remembers_does_not_pay_after_a_rollback() {
     let mut doomed = Doomed::start();
     let key = doomed.run("keygen --out new.key").done()["public_key"].take();
     let rekey = format!("account rekey 8 --public-key {} --member 0", key.as_str().unwrap());
@@ -646,7 +646,7 @@ fn a_replaced_key_that_no_validator_remembers_does_not_pay_after_a_loss() {
 
 /// A validator keeps one proof for each subject, and the undone unfreeze has taken the place of the freeze.
 #[test]
-fn an_account_whose_unfreeze_one_loss_has_undone_does_not_pay_after_a_second() {
+fn an_account_whose_unfreeze_one_rollback_has_undone_does_not_pay_after_a_second() {
     let mut doomed = Doomed::start();
     let move_backups = |doomed: &Doomed, from: &str, to: &str| {
         for its in ALL {
@@ -675,9 +675,9 @@ fn an_account_whose_unfreeze_one_loss_has_undone_does_not_pay_after_a_second() {
     assert_waits_for_its_member(&doomed, 4, "account freeze 4");
 }
 
-/// The only file `orders` is from before the first loss, so nothing shows whether that has kept the freeze.
+/// The only file `orders` is from before the first rollback, so nothing shows whether that has kept the freeze.
 #[test]
-fn a_frozen_account_does_not_pay_after_a_second_loss_if_no_validator_has_noted_the_first() {
+fn a_frozen_account_does_not_pay_after_a_second_rollback_if_no_validator_has_noted_the_first() {
     let mut doomed = Doomed::start();
     doomed.run("account freeze 4 --member 0").done();
     await_orders(&doomed.net.folder, 3);
@@ -694,7 +694,7 @@ fn a_frozen_account_does_not_pay_after_a_second_loss_if_no_validator_has_noted_t
 }
 
 /// Goes back to the backups, with the files `orders` of the `witnesses` alone. Returns the orders that the draft keeps.
-fn draft_loss(doomed: &mut Doomed, file: &str, witnesses: &[u16]) -> Value {
+fn draft_rollback(doomed: &mut Doomed, file: &str, witnesses: &[u16]) -> Value {
     doomed.net.processes.kill_all();
     for its in ALL.iter().filter(|its| !witnesses.contains(its)) {
         fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))).ok();
@@ -708,12 +708,12 @@ fn draft_loss(doomed: &mut Doomed, file: &str, witnesses: &[u16]) -> Value {
 
 /// Only validator 3 has the proof, and it is away when the second decision finishes the first.
 #[test]
-fn a_later_loss_keeps_what_an_interrupted_one_has_kept() {
+fn a_later_rollback_keeps_what_an_interrupted_one_has_kept() {
     let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
     let freeze = json!([[0, {"freeze": {"account": 4}}]]);
     doomed.run("account freeze 4 --member 0").done();
     await_orders(&doomed.net.folder, 3);
-    assert_eq!(draft_loss(&mut doomed, "first.json", &[3]), freeze);
+    assert_eq!(draft_rollback(&mut doomed, "first.json", &[3]), freeze);
     let (first, client) = (approved(&doomed, "first.json"), doomed.client(&runtime));
     doomed.net.processes.kill(ValidatorId(3));
     have_two_seal(&doomed.net.folder, (&runtime, &client), &first);
@@ -722,23 +722,23 @@ fn a_later_loss_keeps_what_an_interrupted_one_has_kept() {
     assert!(approved(&doomed, "second.json").motion.undone.salvage.orders.is_empty());
     doomed.run("recover submit second.json").done();
     doomed.pay_each(2..4);
-    assert_eq!(draft_loss(&mut doomed, "third.json", &ALL), freeze);
+    assert_eq!(draft_rollback(&mut doomed, "third.json", &ALL), freeze);
 }
 
-/// The chain that stands cannot prove a block that it has given up, and one validator's word is too little.
+/// The canonical chain cannot prove a block that it has given up, and one validator's word is too little.
 #[test]
-fn a_replaced_key_that_only_an_undone_block_proves_does_not_pay_after_a_second_loss() {
+fn a_replaced_key_that_only_an_undone_block_proves_does_not_pay_after_a_second_rollback() {
     let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
     let key = doomed.run("keygen --out new.key").done()["public_key"].take();
     let rekey = format!("account rekey 12 --public-key {}", key.as_str().unwrap());
     doomed.run(&format!("{rekey} --member 0")).done();
     await_orders(&doomed.net.folder, 0);
-    draft_loss(&mut doomed, "first.json", &[0]);
+    draft_rollback(&mut doomed, "first.json", &[0]);
     doomed.run("recover submit first.json").done();
     doomed.run("upgrade now --to 4 --timeout 120").done();
     doomed.run("upgrade now --to 5 --timeout 120").done();
     doomed.await_height(&doomed.pay(2)["height"]);
-    draft_loss(&mut doomed, "second.json", &[0]);
+    draft_rollback(&mut doomed, "second.json", &[0]);
     doomed.net.folder.resumes_members = false;
     doomed.run("recover submit second.json").done();
     assert_waits_for_its_member(&doomed, 12, &rekey);
@@ -746,7 +746,7 @@ fn a_replaced_key_that_only_an_undone_block_proves_does_not_pay_after_a_second_l
 
 /// The draft is from machines that have forgotten the new key. One member's checkpoint holds it, and so does validator 0's.
 #[test]
-fn a_loss_that_leaves_out_a_known_key_is_neither_approved_nor_sealed() {
+fn a_rollback_that_leaves_out_a_known_key_is_neither_approved_nor_sealed() {
     let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
     replace_operator_key(&doomed, &mut ALL.map(|member| format!("--member {member}")), 3, 1);
     doomed.run("checkpoint --out later.json").done();
@@ -811,7 +811,7 @@ fn a_new_key_whose_command_has_succeeded_outlasts_the_loss_of_all_that_validator
 
 /// The order has its receipt, but no handoff that lists the key is left.
 #[test]
-fn a_loss_keeps_a_key_that_only_the_proof_of_its_order_shows() {
+fn a_rollback_keeps_a_key_that_only_the_proof_of_its_order_shows() {
     let mut doomed = Doomed::start();
     doomed.run("keygen --out 0.key").done();
     doomed.run("validator rekey --member 0 --new-key 0.key --checkpoint lost.json").done();
@@ -828,7 +828,7 @@ fn a_loss_keeps_a_key_that_only_the_proof_of_its_order_shows() {
     await_voters(&doomed);
 }
 
-/// Validator 3 misses a loss, and validator 2 falls silent after it has sealed that.
+/// Validator 3 misses a rollback, and validator 2 falls silent after it has sealed that.
 fn after_a_sealer_has_fallen_silent() -> Doomed {
     let mut doomed = Doomed::start();
     doomed.recover(&[0, 1, 2]);

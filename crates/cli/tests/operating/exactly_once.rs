@@ -1,5 +1,5 @@
 //! Random senders pay the same jobs in random cuts, with wrong clocks, crashes, retries and replays, while the members accept
-//! losses. No chain ever settles a line twice, and in the end every line has settled once.
+//! rollbacks. No chain ever settles a line twice, and in the end every line has settled once.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};

@@ -160,11 +160,16 @@ impl Net {
     }
 
     pub fn metric(&self, validator: ValidatorId, name: &str) -> u64 {
+        self.metric_if_any(validator, name).unwrap()
+    }
+
+    /// A series with labels appears only once it has been counted.
+    pub fn metric_if_any(&self, validator: ValidatorId, name: &str) -> Option<u64> {
         let config = Config::load(&self.processes.folder(validator).join("config.toml")).unwrap();
         let mut stream = TcpStream::connect(config.listen.http).unwrap();
         stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
         let (page, start) = (std::io::read_to_string(stream).unwrap(), format!("switchyard_{name} "));
-        page.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse::<f64>().unwrap() as u64
+        Some(page.lines().find_map(|line| line.strip_prefix(&start))?.parse::<f64>().unwrap() as u64)
     }
 
     pub fn of(validators: usize, opening_balance: u64) -> Self {

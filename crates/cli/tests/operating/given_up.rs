@@ -108,7 +108,7 @@ impl Doomed {
         assert_nothing_follows(&self.net.folder, restored, &paid, &self.kept, time);
     }
 
-    /// The `height` and `block` to which the last recovery sends a feed back, if this `credit` is the last that stands.
+    /// The `height` and `block` to which the last recovery sends a feed back, if this `credit` is the last canonical one.
     fn kept_place(&self, credit: &Value) -> Value {
         if credit["height"] == self.kept {
             return credit.clone();
@@ -154,13 +154,13 @@ pub fn copy(folder: &Folder, from: &str, to: &str) {
 fn a_survivor_halts_however_the_epochs_of_the_two_chains_compare() {
     let cases: [(&[&str], &[&str]); 4] =
         [(&["hotstuff"], &[]), (&["raft", "pbft"], &[]), (&["hotstuff"], &["raft"]), (&[], &["hotstuff"])];
-    for (given_up, standing) in cases {
+    for (given_up, canonical) in cases {
         let mut doomed = Doomed::start();
         doomed.switch_to(given_up);
         doomed.pay(500);
         doomed.run("balance 1 --validator 0").done();
         doomed.recover(&[1, 2, 3]);
-        doomed.switch_to(standing);
+        doomed.switch_to(canonical);
         doomed.start_survivor().fails(2, "without this validator's block");
         doomed.start_survivor().fails(2, "given-up");
         doomed.run("receipt --from 0 --name n500").fails(1, "not_found");
@@ -174,7 +174,7 @@ fn a_survivor_halts_however_the_epochs_of_the_two_chains_compare() {
 
 /// Each new leader commits a proposal that makes no block.
 #[test]
-fn a_validator_whose_blocks_all_stand_goes_on_after_a_loss_that_it_missed() {
+fn a_validator_whose_blocks_are_all_canonical_goes_on_after_a_rollback_that_it_missed() {
     let mut doomed = Doomed::start();
     doomed.switch_to(&["raft"]);
     doomed.back_up(&doomed.pay(2)["height"]);
@@ -236,7 +236,7 @@ fn a_second_recovery_from_the_same_backups_gives_up_the_first() {
 }
 
 #[test]
-fn a_wiped_validator_that_starts_beside_a_survivor_follows_the_chain_that_stands() {
+fn a_wiped_validator_that_starts_beside_a_survivor_follows_the_canonical_chain() {
     let mut doomed = Doomed::start();
     doomed.switch_to(&["hotstuff"]);
     doomed.pay_each(2..12);
@@ -270,7 +270,7 @@ fn sound_disks_vote_although_their_marks_named_epochs_that_were_given_up() {
 }
 
 #[test]
-fn the_checkpoint_of_a_recovery_keeps_the_receipts_that_stand_and_no_others() {
+fn the_checkpoint_of_a_recovery_keeps_the_canonical_receipts_and_no_others() {
     let mut doomed = Doomed::start();
     doomed.pay(2);
     doomed.switch_to(&["hotstuff"]);
@@ -338,7 +338,7 @@ fn a_running_feed_of_credits_stops_and_says_what_to_undo() {
 }
 
 #[test]
-fn a_feed_resumes_only_from_a_block_that_stands() {
+fn a_feed_resumes_only_from_a_canonical_block() {
     let mut doomed = Doomed::start();
     let until = doomed.pay_each(2..6)["height"].clone();
     let before = doomed.run(&format!("credits --account 1 --from-height 1 --until-height {until}")).done();
@@ -523,7 +523,7 @@ fn one_address_of_an_old_quorum_that_runs_on_does_not_show_a_new_client_what_a_r
 }
 
 #[test]
-fn a_validator_resumes_a_stream_only_from_a_block_that_stands() {
+fn a_validator_resumes_a_stream_only_from_a_canonical_block() {
     let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
     let hash_of = |doomed: &Doomed, height: u64| {
         runtime.block_on(doomed.client(&runtime).block(Height(height))).unwrap().hash.0.to_vec()
@@ -551,7 +551,7 @@ fn a_validator_resumes_a_stream_only_from_a_block_that_stands() {
 }
 
 #[test]
-fn a_client_that_has_proved_a_chain_that_is_given_up_goes_on_with_the_one_that_stands() {
+fn a_client_that_has_proved_a_chain_that_is_given_up_goes_on_with_the_canonical_one() {
     let runtime = Runtime::new().unwrap();
     let mut doomed = Doomed::start();
     let client = doomed.client(&runtime);
@@ -575,7 +575,7 @@ fn a_client_that_has_proved_a_chain_that_is_given_up_goes_on_with_the_one_that_s
 
 /// The draft is changed to what it would be if the backups had no certificates for their last two blocks.
 #[test]
-fn a_loss_lists_its_sealed_blocks_for_every_checker_and_follower() {
+fn a_rollback_lists_its_sealed_blocks_for_every_checker_and_follower() {
     let mut doomed = Doomed::start();
     let paid = doomed.pay_each(2..5)["height"].clone();
     doomed.back_up(&paid);
@@ -614,7 +614,7 @@ fn a_loss_lists_its_sealed_blocks_for_every_checker_and_follower() {
 
     let client = doomed.client(&runtime);
     runtime.block_on(client.latest_header()).unwrap();
-    assert_eq!(client.epochs().standing_at(Height(certified + 1)), StandingBlock::Only(hashes[1]));
+    assert_eq!(client.epochs().canonical_at(Height(certified + 1)), CanonicalBlock::Only(hashes[1]));
     folder.run("verify r3 --genesis genesis.json --checkpoint decision.checkpoint.json").done();
     let resume = |block: Digest| {
         let next = certified + 2;

@@ -1,4 +1,4 @@
-//! A payee that does what `credits` says ends up with the books of the chain that stands.
+//! A payee that does what `credits` says ends up with the books of the canonical chain.
 
 use serde_json::Value;
 
@@ -6,13 +6,13 @@ use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
 
 #[test]
-fn a_run_that_meets_a_loss_before_it_has_printed_sends_the_payee_back_to_its_start() {
+fn a_run_that_meets_a_rollback_before_it_has_printed_sends_the_payee_back_to_its_start() {
     let mut doomed = Doomed::start();
     let until = number(&doomed.pay(500)["height"]) + 20;
     let credits = format!("credits --account 1 --until-height {until} --timeout 600 --from-height");
     let run = doomed.net.folder.spawn(&format!("{credits} 1"));
     doomed.pay_each(2..5);
-    // If it has read nothing by then, it meets no loss, and must be right all the same.
+    // If it has read nothing by then, it meets no rollback, and must be right all the same.
     std::thread::sleep(std::time::Duration::from_secs(1));
     doomed.recover(&ALL);
     while number(&doomed.run("transfer --from 2 --to 3 --amount 1").done()["height"]) < until {}

@@ -1,4 +1,4 @@
-//! A loss that goes back to backups from before the upgrade to version 3. The old ledger then makes the recovery's block.
+//! A rollback that goes back to backups from before the upgrade to version 3. The old ledger then makes the recovery's block.
 
 use switchyard_types::*;
 
@@ -99,7 +99,7 @@ fn validators_start_again_after_it_has_kept_a_post() {
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
 }
 
-/// The loss goes back to a genesis of version 2. That has no names, whose import would make blocks.
+/// The rollback goes back to a genesis of version 2. That has no names, whose import would make blocks.
 #[test]
 fn clients_see_a_kept_post_although_nobody_pays() {
     let net = &mut Net::in_version(FormatVersion::V2, 4, 100);

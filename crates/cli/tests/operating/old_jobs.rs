@@ -71,7 +71,7 @@ fn finish_the_cut_file(folder: &Folder, first_rows: &str) -> u64 {
 }
 
 #[test]
-fn a_job_that_was_unfinished_at_the_upgrade_is_paid_once_although_a_loss_undoes_its_rest() {
+fn a_job_that_was_unfinished_at_the_upgrade_is_paid_once_although_a_rollback_undoes_its_rest() {
     let mut net = unpack("0.6.0", "jobs");
     net.start_all();
     // A new name waits for the import, so no step of that takes effect after the kept payment.
@@ -107,12 +107,12 @@ fn a_network_of_0_4_0_upgrades_by_itself() {
 }
 
 #[test]
-fn a_network_that_accepted_a_loss_under_0_5_0_upgrades_by_itself() {
+fn a_network_that_accepted_a_rollback_under_0_5_0_upgrades_by_itself() {
     upgrades_by_itself("0.5.0");
 }
 
 #[test]
-fn a_network_that_accepted_a_loss_under_0_6_0_upgrades_by_itself_and_its_retired_numbers_stay_so() {
+fn a_network_that_accepted_a_rollback_under_0_6_0_upgrades_by_itself_and_its_retired_numbers_stay_so() {
     let (net, key) = (upgrades_by_itself("0.6.0"), SecretKey::from_seed(&[8; 32]).public_key());
     assert_eq!(
         net.folder.run(&format!("account open --member 0 --public-key {key}")).done()["account"],
@@ -190,7 +190,7 @@ fn a_name_that_every_validator_has_lost_is_free_only_once_the_members_have_accep
 
 /// Nothing tells the ledger that two names stand for one invoice, so a refusal is retried under its first.
 #[test]
-fn a_retry_does_not_pay_beside_a_first_try_whose_refusal_a_loss_has_undone() {
+fn a_retry_does_not_pay_beside_a_first_try_whose_refusal_a_rollback_has_undone() {
     let mut doomed = Doomed::start();
     let first = "transfer --from 2 --to 3 --amount 100 --name invoice";
     let retry = format!("{first} --retry");

@@ -57,15 +57,15 @@ fn a_network_that_0_7_0_has_upgraded_changed_and_recovered_opens_whole_and_goes_
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
 
-/// Made with `KEEP=1`. The blocks that a loss gave up had the payment `undone`, a freeze and an account's new key.
+/// Made with `KEEP=1`. The blocks that a rollback gave up had the payment `undone`, a freeze and an account's new key.
 #[test]
-fn what_a_loss_under_0_8_0_has_kept_is_still_in_force() {
+fn what_a_rollback_under_0_8_0_has_kept_is_still_in_force() {
     assert_kept_orders_stand("kept");
 }
 
 /// The other samples of that release come from earlier builds. This one was made with `KEEP=1` by the release itself.
 #[test]
-fn a_loss_under_the_released_0_8_0_replays_and_suspends_nobody() {
+fn a_rollback_under_the_released_0_8_0_replays_and_suspends_nobody() {
     assert_kept_orders_stand("released");
 }
 

@@ -1,6 +1,6 @@
 //! A flood at one validator. Two others are paused meanwhile, so it is an overload on a machine of any speed.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
@@ -13,9 +13,9 @@ use tokio::time::{sleep, timeout};
 use crate::fixture::*;
 
 const WAVE: usize = 5_000;
-/// A window's head start is 2 MiB, and as much again may wait at the door on credit. That is under eight waves.
-const TAKEN_MAX: usize = 8 * WAVE;
-/// It outlasts a head start's growth, and an uncredited wait at the door.
+/// A window's head start is 2 MiB, and as much again may wait in the admission queue on credit.
+const TAKEN_BYTES_MAX: usize = 4 << 20;
+/// It outlasts a head start's growth, and an uncredited wait in the admission queue. On a slow machine it only costs further waves.
 const QUIET: Duration = Duration::from_secs(1);
 
 fn is_busy(answer: &Result<Confirmation, Error>) -> bool {
@@ -41,19 +41,20 @@ fn a_flood_is_refused_unchecked_and_without_effect_while_a_light_client_passes()
         let forged = vec![Submission { signature: lone.signature, ..pay(1) }; WAVE];
 
         paused.into_iter().for_each(|validator| net.processes.pause(validator));
-        // The window is full once it takes nothing of a wave.
-        let (open, mut unanswered) = (FuturesUnordered::new(), 0);
+        // The flood has lasted long enough once the window has been full, and the validator then takes nothing of a wave.
+        let (open, began) = (FuturesUnordered::new(), Instant::now());
         loop {
+            assert!(began.elapsed() < PATIENCE / 2, "it keeps taking the flood");
+            let was_full =
+                net.metric_if_any(home, "limited_seconds_total{limit=\"window\"}") >= Some(QUIET.as_secs());
             let offer = |payment| async move { flooder.offer(&payment, home).await };
             let mut wave = FuturesUnordered::from_iter((0..WAVE).map(|_| offer(pay(1))));
             while let Ok(Some(answer)) = timeout(QUIET, wave.next()).await {
                 assert!(is_busy(&answer), "{answer:?}");
             }
-            if wave.is_empty() {
+            if was_full && wave.is_empty() {
                 break;
             }
-            unanswered += wave.len();
-            assert!(unanswered <= TAKEN_MAX, "it has taken {unanswered}");
             open.push(wave.collect::<Vec<_>>());
         }
         let probe = async {
@@ -61,7 +62,7 @@ fn a_flood_is_refused_unchecked_and_without_effect_while_a_light_client_passes()
             let checked = Vec::from_iter(answers.iter().filter(|answer| !is_busy(answer)));
             assert!(checked.is_empty(), "{} were checked: {:?}", checked.len(), checked[0]);
             let resume = async {
-                // It outlasts the wait at the door, so a receipt shows that the light client passed the flood.
+                // It outlasts the wait in the admission queue, so a receipt shows that the light client passed the flood.
                 sleep(QUIET).await;
                 paused.into_iter().for_each(|validator| net.processes.resume(validator));
             };
@@ -69,7 +70,9 @@ fn a_flood_is_refused_unchecked_and_without_effect_while_a_light_client_passes()
         };
         let (answers, ()): (Vec<_>, _) = tokio::join!(open.concat(), probe);
         assert!(answers.iter().all(|answer| answer.is_ok() || is_busy(answer)));
-        answers.iter().flatten().count() as u64
+        let taken = answers.iter().flatten().count();
+        assert!(taken * encode(&lone).len() <= TAKEN_BYTES_MAX, "it has taken {taken}");
+        taken as u64
     });
     assert!(taken > 0);
     assert_eq!([balance(1), balance(2)], [(1 << 40) + taken, (1 << 40) + 1]);

@@ -1,4 +1,4 @@
-//! The overseer stops and restores payments, and a loss waits for it.
+//! The overseer stops and restores payments, and a rollback waits for it.
 
 use serde_json::json;
 use switchyard_types::*;
@@ -62,7 +62,7 @@ fn assert_waits_for_the_overseer(doomed: &Doomed) {
 }
 
 #[test]
-fn a_loss_keeps_the_overseer_and_nothing_settles_until_that_has_resumed() {
+fn a_rollback_keeps_the_overseer_and_nothing_settles_until_that_has_resumed() {
     let mut doomed = with_a_lost_restriction();
     crate::decisions::await_orders(&doomed.net.folder, 3);
     lose(&mut doomed);
@@ -79,7 +79,7 @@ fn the_members_name_an_overseer_that_no_validator_remembers() {
 }
 
 #[test]
-fn a_loss_undoes_an_enrolment_and_a_fence_and_an_institution_waits_for_its_sponsor() {
+fn a_rollback_undoes_an_enrolment_and_a_fence_and_an_institution_waits_for_its_sponsor() {
     let mut doomed = Doomed::start();
     let enrol = |doomed: &Doomed, bic: &str, account: u32| {
         doomed.run(&format!("institution enrol --bics {bic} --sponsor {}", account % 4)).done();

@@ -429,7 +429,6 @@ fn no_receipt_lets_a_payee_test_its_guess_of_the_rest_of_a_list() {
 }
 
 #[test]
-#[should_panic(expected = "the header confirms the guess")]
 fn a_payee_cannot_guess_the_expired_hold_of_a_stranger_in_the_same_submission() {
     let net = start();
     enrol(&net.folder, BANK, 5, NOWHERE);
@@ -457,15 +456,22 @@ fn a_payee_cannot_guess_the_expired_hold_of_a_stranger_in_the_same_submission() 
             }
             header = bank.header(header.height.next()).await.unwrap().0;
         }
-        let fits = |&(payee, amount): &(u32, u64)| {
+        let fits = |(payee, amount), salt| {
             let (payer, payee, labels) = (AccountId(6), AccountId(payee), HoldLabels::BLANK);
-            let release = Release { payer, payee, amount, hold, labels }.submission(header.time, generation);
+            let release =
+                Release { payer, payee, amount, hold, labels, salt }.submission(header.time, generation);
             let mut leaves = Leaves::default();
             leaves.push(&release, &encode(&release), 0, &[Outcome::Released]);
             leaves.into_tree().root() == header.entries_root
         };
-        let guess = (0..10).flat_map(|payee| (0..1000).map(move |amount| (payee, amount))).find(fits);
-        assert_eq!(guess, None, "the header confirms the guess");
+        let guess_with = |salt| {
+            let mut guesses = (0..10).flat_map(|payee| (0..1000).map(move |amount| (payee, amount)));
+            guesses.find(|guess| fits(*guess, salt))
+        };
+        assert_eq!(guess_with(None), None, "the header confirms the guess");
+        let block = member.block(header.height).await.unwrap().block;
+        let salt = block.entries[0].submission.signature.0.first_chunk().copied();
+        assert_eq!(guess_with(salt), Some((4, 250)), "only the salt was missing");
     });
 }
 
@@ -591,7 +597,7 @@ fn no_sponsor_takes_or_demotes_a_certificate_by_listing_it() {
 }
 
 #[test]
-fn a_loss_that_undoes_a_withdrawal_admits_nobody_and_sends_the_feed_back() {
+fn a_rollback_that_undoes_a_withdrawal_admits_nobody_and_sends_the_feed_back() {
     let net = start();
     enrol(&net.folder, BANK, 5, NOWHERE);
     enrol(&net.folder, RIVAL, 6, NOWHERE);

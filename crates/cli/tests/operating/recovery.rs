@@ -174,7 +174,7 @@ fn a_liar_that_hides_its_seal_undoes_no_receipt_unasked() {
 
 /// Validators 2 and 3 go back with their marks, so they cannot tell that the first recovery has happened.
 #[test]
-fn a_loss_that_is_accepted_gives_up_an_earlier_recovery_from_the_same_images() {
+fn a_rollback_that_is_accepted_gives_up_an_earlier_recovery_from_the_same_images() {
     let net = &mut Net::start(10);
     let paid = net.folder.run("transfer --from 0 --to 1 --amount 1").done();
     (2..4).for_each(|validator| _ = net.folder.run(&format!("balance 1 --validator {validator}")).done());
@@ -300,7 +300,7 @@ fn a_validator_that_comes_back_with_a_block_that_was_given_up_halts() {
 }
 
 #[test]
-fn a_possible_loss_is_part_of_what_the_members_sign() {
+fn a_possible_rollback_is_part_of_what_the_members_sign() {
     let net = &mut Net::start(10);
     decide_without_the_newest_block(net);
     let folder = &net.folder;

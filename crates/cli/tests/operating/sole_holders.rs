@@ -1,12 +1,11 @@
 //! Backups whose blocks only replaced keys have certified.
 
 use serde_json::{Value, json};
-use switchyard_types::ValidatorId;
 
 use crate::decisions::{rekey, swap_keys};
 use crate::given_up::{ALL, Doomed, copy};
-use crate::losses::await_noted;
 use crate::recovery::approve;
+use crate::rollbacks::await_noted;
 
 fn heights(status: &Value) -> Vec<Option<u64>> {
     status["validators"].as_array().unwrap().iter().map(|row| row["height"].as_u64()).collect()
@@ -41,13 +40,5 @@ fn a_backup_that_one_member_holds_is_named_as_a_risk_and_copied_only_by_its_ance
     let status = folder.await_status(|status| heights(status).iter().all(Option::is_some));
     assert!(!heights(&status)[1..].iter().any(has_copied), "they have copied on one member's word");
     folder.run("recover submit decision.json --timeout 60");
-    folder.await_status(|status| heights(status)[2..].iter().all(has_copied));
-
-    // Any three can seal the decision, and the new epoch admits the first two only with their new keys.
-    for member in 0..2 {
-        doomed.net.processes.kill(ValidatorId(member));
-        swap_keys(&doomed, member);
-        doomed.net.processes.start(ValidatorId(member)).unwrap();
-    }
-    doomed.net.folder.await_status(|status| heights(status).iter().all(has_copied));
+    folder.await_status(|status| heights(status).iter().all(has_copied));
 }

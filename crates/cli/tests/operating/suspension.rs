@@ -1,4 +1,4 @@
-//! After a loss, accounts wait for their members, and issuers for a quorum.
+//! After a rollback, accounts wait for their members, and issuers for a quorum.
 
 use std::fs;
 
@@ -27,7 +27,7 @@ fn suspended(doomed: &Doomed) -> Value {
     doomed.net.folder.await_status(|status| status["suspended"].is_array())["suspended"].take()
 }
 
-/// The loss has undone an `order` of member 0 on this `account`. Nothing that the others do lets the account pay before that
+/// The rollback has undone an `order` of member 0 on this `account`. Nothing that the others do lets the account pay before that
 /// member has given the order again.
 #[track_caller]
 pub fn assert_waits_for_its_member(doomed: &Doomed, account: u32, order: &str) {
@@ -61,7 +61,7 @@ fn each_members_accounts_wait_for_that_member_and_the_commands_say_so() {
     doomed.run(named).fails(4, "switchyard member resume");
     doomed.net.folder.write("list.csv", "from,to,amount\n5,20,3\n4,20,2\n");
     let list = "submit list.csv --name wages --results list.out";
-    doomed.run(list).fails(3, "account 5 has been suspended since a loss, until member 1");
+    doomed.run(list).fails(3, "account 5 has been suspended since a rollback, until member 1");
     doomed.net.folder.write("early.csv", "from,to,amount\n5,20,4\n4,20,4\n");
     doomed.run("submit early.csv --name wages --results early.out").fails(3, "has sent no payment");
     doomed.run("transfer --from 4 --to 5 --amount 1").done();
@@ -82,7 +82,7 @@ fn each_members_accounts_wait_for_that_member_and_the_commands_say_so() {
 }
 
 #[test]
-fn a_backup_of_version_4_with_an_earlier_loss_is_suspended_only_by_a_loss_of_version_5() {
+fn a_backup_of_version_4_with_an_earlier_rollback_is_suspended_only_by_a_rollback_of_version_5() {
     let mut doomed = Doomed::of(Net::in_version(FormatVersion::V4, 4, 1000));
     doomed.await_height(&doomed.pay(5)["height"]);
     lose(&mut doomed);
@@ -113,7 +113,7 @@ fn replace_the_issuer() -> (Doomed, impl Fn(&Doomed, &str) -> Ran) {
 }
 
 #[test]
-fn a_loss_does_not_bring_back_a_replaced_issuer() {
+fn a_rollback_does_not_bring_back_a_replaced_issuer() {
     let (mut doomed, issue) = replace_the_issuer();
     crate::decisions::await_orders(&doomed.net.folder, 3);
     doomed.recover(&ALL);

@@ -1,11 +1,11 @@
-//! A loss that undoes what cannot be taken back: an accepted hold, and a redemption for which cash has left.
+//! A rollback that undoes what cannot be taken back: an accepted hold, and a redemption for which cash has left.
 
 use switchyard_types::*;
 
 use crate::given_up::{ALL, Doomed};
 
 #[test]
-fn a_loss_lists_the_open_holds_and_pauses_the_currency_until_its_issuer_has_mended_the_supply() {
+fn a_rollback_lists_the_open_holds_and_pauses_the_currency_until_its_issuer_has_mended_the_supply() {
     let mut doomed = Doomed::start();
     let issuer = doomed.run("currency now --code EUR --issuer 0 --existing-money").done()["account"].take();
     doomed.run(&format!("transfer --from 5 --to {issuer} --amount 400")).done();
@@ -52,7 +52,7 @@ fn a_loss_lists_the_open_holds_and_pauses_the_currency_until_its_issuer_has_mend
 }
 
 #[test]
-fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_loss() {
+fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_rollback() {
     let mut doomed = Doomed::start();
     let place = "hold place --from 2 --to 3 --amount 100 --name order --expires-in";
     let accept = |doomed: &Doomed, options: &str| {
@@ -90,7 +90,7 @@ fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_l
 }
 
 #[test]
-fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_further_join_if_nothing_pauses_it() {
+fn a_deal_whose_cancellation_a_rollback_has_undone_takes_no_further_join_if_nothing_pauses_it() {
     let mut doomed = Doomed::start();
     doomed.net.folder.write("net.csv", "account,net\n6,-10\n7,10\n");
     let make = |doomed: &Doomed, file| {
@@ -108,10 +108,10 @@ fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_further_join_if_nothing_
     assert_eq!(doomed.run("balance 7").done()["balance"], 1010);
 }
 
-/// A known issue: the chain that stands is the same as if the loss had undone a cancellation.
+/// A known issue: the canonical chain is the same as if the rollback had undone a cancellation.
 #[test]
 #[should_panic(expected = "may have undone its cancellation")]
-fn a_deal_that_nobody_has_cancelled_can_be_joined_after_a_loss() {
+fn a_deal_that_nobody_has_cancelled_can_be_joined_after_a_rollback() {
     let mut doomed = Doomed::start();
     doomed.net.folder.write("net.csv", "account,net\n6,-10\n7,10\n");
     doomed.run("deal make deal --from net.csv --expires-in 900").done();
@@ -121,7 +121,7 @@ fn a_deal_that_nobody_has_cancelled_can_be_joined_after_a_loss() {
     doomed.run("deal join deal --account 7").done();
 }
 
-/// Account 6 joins a deal by which it pays 10 to account 7, and cancels it. A loss then undoes the cancellation.
+/// Account 6 joins a deal by which it pays 10 to account 7, and cancels it. A rollback then undoes the cancellation.
 fn reopened_deal(doomed: &mut Doomed) -> Deal {
     let parties = [(6, -10), (7, 10)].map(|(account, net)| Party { account: AccountId(account), net });
     let (deal, joined) = doomed.net.folder.with_client(async |client, keys| {
@@ -140,7 +140,7 @@ fn reopened_deal(doomed: &mut Doomed) -> Deal {
 }
 
 #[test]
-fn the_ledger_takes_no_join_of_a_deal_whose_cancellation_a_loss_has_undone() {
+fn the_ledger_takes_no_join_of_a_deal_whose_cancellation_a_rollback_has_undone() {
     let mut doomed = Doomed::start();
     let join = Operation::Join(reopened_deal(&mut doomed).into());
     let nothing = Transfer { from: AccountId(7), to: AccountId(7), amount: 0, reference: String::new() };
@@ -154,7 +154,7 @@ fn the_ledger_takes_no_join_of_a_deal_whose_cancellation_a_loss_has_undone() {
 }
 
 #[test]
-fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_join_once_its_currency_is_resumed() {
+fn a_deal_whose_cancellation_a_rollback_has_undone_takes_no_join_once_its_currency_is_resumed() {
     let mut doomed = Doomed::start();
     doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
     let deal = reopened_deal(&mut doomed);
@@ -167,7 +167,7 @@ fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_join_once_its_currency_i
 }
 
 #[test]
-fn an_issuer_that_comes_after_the_loss_lets_nobody_join_a_reopened_deal() {
+fn an_issuer_that_comes_after_the_rollback_lets_nobody_join_a_reopened_deal() {
     let mut doomed = Doomed::start();
     let deal = reopened_deal(&mut doomed);
     doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
@@ -178,7 +178,7 @@ fn an_issuer_that_comes_after_the_loss_lets_nobody_join_a_reopened_deal() {
     assert!(joined.unwrap_err().to_string().contains("may have undone its cancellation"));
 }
 
-/// After a loss that has paused only the dollar, since only that has an issuer. Gives two accounts, the second with 50 dollars.
+/// After a rollback that has paused only the dollar, since only that has an issuer. Gives two accounts, the second with 50 dollars.
 fn pause_the_dollar() -> (Doomed, [serde_json::Value; 2]) {
     let mut doomed = Doomed::start();
     let issuer = doomed.run("currency now --code USD --issuer 0").done()["account"].take();

@@ -19,7 +19,7 @@ fn connect(doomed: &Doomed) -> Client {
 }
 
 #[test]
-fn a_retried_invoice_is_paid_once_whether_a_loss_undoes_its_retry_or_its_refusal_too() {
+fn a_retried_invoice_is_paid_once_whether_a_rollback_undoes_its_retry_or_its_refusal_too() {
     let mut doomed = Doomed::start();
     let invoice = |payee: u32| format!("transfer --from 10 --to {payee} --amount 100 --name invoice-{payee}");
     let mut refuse = |payee| {
@@ -63,9 +63,9 @@ fn invoice(label: &str, payee: u32) -> Job {
     )
 }
 
-/// Each call after the loss is the first of a client that knew the old generation.
+/// Each call after the rollback is the first of a client that knew the old generation.
 #[test]
-fn a_program_that_runs_through_a_loss_pays_once_and_knows_its_own_payments() {
+fn a_program_that_runs_through_a_rollback_pays_once_and_knows_its_own_payments() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let mut doomed = Doomed::start();
@@ -82,7 +82,7 @@ fn a_program_that_runs_through_a_loss_pays_once_and_knows_its_own_payments() {
     pay(&invoice("again", 25)).unwrap();
     let only_refused = "submit results.csv --only-refused --name again";
     assert_eq!(doomed.run(only_refused).done()["repeats"], 1);
-    // The command holds this job once it has found the name in use, which may be just before the loss.
+    // The command holds this job once it has found the name in use, which may be just before the rollback.
     let found = invoice("again", 25).only_if_begun(Error::NotRefused { line: None, has_succeeded: false });
     assert!(pay(&found).unwrap().is_repeat());
 
@@ -344,7 +344,7 @@ fn a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jo
     assert!(answer.is_err_and(|error| error.is_refusal(Cause::Expired)));
 }
 
-/// The job is cut off after two refused lines, and the network then recovers with no loss.
+/// The job is cut off after two refused lines, and the network then recovers with no rollback.
 #[test]
 fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
     let runtime = tokio::runtime::Runtime::new().unwrap();

@@ -165,7 +165,7 @@ fn forgotten_names_do_not_pay_again(mut net: Net) -> Net {
 }
 
 #[test]
-fn the_door_refuses_a_later_part_whose_further_payer_had_used_the_name_in_the_old_release() {
+fn the_admission_queue_refuses_a_later_part_whose_further_payer_had_used_the_name_in_the_old_release() {
     let mut net = Net::unpack("lapsed");
     net.start_all();
     tokio::runtime::Runtime::new().unwrap().block_on(async {

@@ -63,6 +63,20 @@ fn a_client_is_admitted_and_a_certificate_replaced_without_a_restart() {
     validator.await_output("keygen --api-tls validator-0 --host moved.invalid:7401", 2, "without a port");
 }
 
+/// Clients try a validator's listed address under their own list of authorities, even if its member has posted a certificate.
+#[test]
+fn a_client_that_distrusts_the_validator_is_not_counted_as_refused() {
+    let validator = with_tls();
+    admit(&validator);
+    reissue(&validator);
+    let _running = validator.start("");
+    validator.await_output(BALANCE, 3, "not in api-ca.pem");
+    trust(&validator);
+    validator.await_output(BALANCE, 0, "");
+    let metrics = validator.await_page("/metrics", "not_admitted");
+    assert!(metrics.contains("switchyard_api_refusals_total{cause=\"not_admitted\"} 0\n"), "it was counted");
+}
+
 #[test]
 fn the_only_client_is_shut_out_and_is_admitted_again_however_the_list_is_saved() {
     let validator = with_tls();

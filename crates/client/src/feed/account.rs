@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use futures_util::future::try_join;
 use switchyard_api::{MovementsRequest, checked_by_client};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Header, Height, ValidatorSet};
 use tokio::time::{Instant, sleep};
 
 use super::{FeedBlock, Place};
+use crate::canonical::Asking;
 use crate::link::Link;
 use crate::movements::{Pages, request};
-use crate::standing::Asking;
 use crate::trail::{Service, Trail, bookmark_of};
 use crate::{Client, Error, Holder, Row};
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use switchyard_types::*;
+use switchyard_types::{AccountId, Block, Entry, ValidatorId};
 
 use super::{FeedBlock, Place};
 use crate::trail::bookmark_of;
@@ -35,7 +35,7 @@ impl ByBlocks {
             if !strangers.is_empty() {
                 let read = self.owners.look_up(client, strangers).await;
                 // That may outlast a recovery, which may have undone the blocks and their accounts too.
-                if !client.stands(asking.again()).await? {
+                if !client.is_canonical(asking.again()).await? {
                     *self = Self::new(client, self.owners.holder, place);
                     continue;
                 }
@@ -49,7 +49,7 @@ impl ByBlocks {
 }
 
 impl Client {
-    /// What a [feed](Self::feed) of `holder` would give for these `blocks`, which the caller has proved to stand.
+    /// What a [feed](Self::feed) of `holder` would give for these `blocks`, which the caller has proved to be canonical.
     pub async fn rows_in(&self, holder: Holder, blocks: Vec<Block>) -> Result<Vec<FeedBlock>, Error> {
         self.refuse_institution("read an archive")?;
         let (mut owners, mut bookmarks) = (Owners { holder, members: HashMap::new() }, Vec::new());

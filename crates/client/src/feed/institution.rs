@@ -1,19 +1,19 @@
 //! An institution's feed. Each block proves its own rows, so one source is enough, and none is trusted.
 //!
 //! A feed that has caught up keeps one call waiting at its source, which brings the next commit together with a proof that the
-//! chain stands. A liar can only be slow. So the feed often learns the proved height, and leaves a source that stays behind that.
+//! chain is canonical. A liar can only be slow. So the feed often learns the proved height, and leaves a source that stays behind that.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_api::{ROWS_WAIT, RowsRequest};
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, Height, Nonce, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{FeedBlock, Place};
+use crate::canonical::check_fetched;
 use crate::institution::{Opened, RowsPage, proved};
 use crate::setback::{Setback, decode};
-use crate::standing::check_fetched;
 use crate::trail::{Service, Trail, bookmark_of};
 use crate::{Client, Error, Holder, Row};
 
@@ -66,7 +66,7 @@ impl ByRows {
             let mut blocks = Vec::new();
             for (header, rows) in &page {
                 let bookmark = if blocks.is_empty() && header.height > place.next {
-                    trail.require_standing(client, place.next).await?;
+                    trail.require_canonical(client, place.next).await?;
                     bookmark_of(client, header, header.hash()).await?
                 } else {
                     trail.extend(client, header, header.hash()).await?
@@ -177,6 +177,6 @@ async fn await_page(
     let freshness = reply.freshness.take().unwrap_or_default();
     let page = proved(&link, opened.id, next..=until, reply).await?;
     let proof = (nonce, decode(&freshness.proof)?, EpochNumber(freshness.epoch));
-    client.shared.standing.note(check_fetched(&link, asked_at, proof).await?);
+    client.shared.canonical.note(check_fetched(&link, asked_at, proof).await?);
     Ok(Some(page))
 }

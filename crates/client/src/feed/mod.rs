@@ -4,7 +4,7 @@ mod account;
 mod blocks;
 mod institution;
 
-use switchyard_types::*;
+use switchyard_types::Height;
 
 use self::account::ByAccount;
 use self::blocks::ByBlocks;
@@ -91,7 +91,7 @@ impl Feed {
         (self.place, self.source) = (Place::new(from, self.place.until, last_block), None);
     }
 
-    /// The next blocks that have rows, under a proof from after the call began that they stand. The last of them may have
+    /// The next blocks that have rows, under a proof from after the call began that they are canonical. The last of them may have
     /// no rows, and then only says how far the feed has come. None once it has passed `until`.
     ///
     /// It waits and fails as [`Follower::next`](crate::Follower::next) does. Cancelling a call loses nothing.
@@ -100,7 +100,7 @@ impl Feed {
         if place.next > place.until {
             if matches!(place.last, Last::Given(_) | Last::Unknown) {
                 // It has read nothing, perhaps because a recovery has made the chain shorter.
-                Trail::new(place.last.clone()).require_standing(client, place.next).await?;
+                Trail::new(place.last.clone()).require_canonical(client, place.next).await?;
             }
             return Ok(None);
         }
@@ -133,11 +133,11 @@ impl Feed {
         Ok(Some(blocks.into_iter().filter(|block| !block.rows.is_empty()).chain([last]).collect()))
     }
 
-    /// Fails with [`Error::GivenUp`] if a block that this feed has given no longer stands. It takes a new proof, for a
+    /// Fails with [`Error::GivenUp`] if a block that this feed has given is no longer canonical. It takes a new proof, for a
     /// caller that has waited for something else since, and is about to act on those blocks.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         let (client, trail) = (self.client.clone(), Trail::new(self.place.last.clone()));
         let height = Height(self.place.next.0 - 1);
-        async move { client.standing(None, || trail.require_kept(&client, height)).await }
+        async move { client.on_canonical_chain(None, || trail.require_kept(&client, height)).await }
     }
 }

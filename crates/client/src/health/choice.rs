@@ -46,9 +46,9 @@ impl Health {
         let start = rand::random_range(0..self.seats.get().size());
         let (now_ns, patience_ns) = (self.clock_ns(now), self.patience().as_nanos() as u64);
         let judge = |validator: ValidatorId| {
-            let standing = &self.standings[validator.index()];
-            let wait = Some(standing.wait_ns.load(Relaxed)).filter(|&ns| ns > 0).map(Duration::from_nanos);
-            let is_recent = standing.reached_ns.load(Relaxed) + 2 * patience_ns > now_ns;
+            let health = &self.healths[validator.index()];
+            let wait = Some(health.wait_ns.load(Relaxed)).filter(|&ns| ns > 0).map(Duration::from_nanos);
+            let is_recent = health.reached_ns.load(Relaxed) + 2 * patience_ns > now_ns;
             let (evidence, wait) = match (wait, self.distances.to(validator)) {
                 _ if want == Want::Room => (Evidence::Nothing, Duration::ZERO),
                 (Some(wait), _) if is_recent => (Evidence::RecentAnswer, wait),
@@ -57,10 +57,10 @@ impl Health {
                 (None, None) => (Evidence::Nothing, Duration::ZERO),
             };
             let doubts = Doubts {
-                is_suspected: standing.suspected.load(Relaxed),
+                is_suspected: health.suspected.load(Relaxed),
                 may_be_lost: self.may_be_lost(validator),
                 is_quiet: (1..now_ns.saturating_sub(patience_ns / 2))
-                    .contains(&standing.asked_ns.load(Relaxed)),
+                    .contains(&health.asked_ns.load(Relaxed)),
                 evidence,
             };
             (doubts, wait)
@@ -76,13 +76,13 @@ impl Health {
     }
 
     fn may_be_lost(&self, validator: ValidatorId) -> bool {
-        self.standings[validator.index()].heard_ns.load(Relaxed) < self.silence_ns.load(Relaxed)
+        self.healths[validator.index()].heard_ns.load(Relaxed) < self.silence_ns.load(Relaxed)
     }
 
-    /// Only a preferred validator is probed, so former stand-ins would stay suspects until no near one was left.
+    /// Only a preferred validator is probed, so former failover validators would stay suspects until no near one was left.
     pub(super) fn forget_old_suspicions(&self, now: Instant) {
         for validator in self.seats.get().validators() {
-            let suspicion = self.standings[validator.index()].suspicion.lock();
+            let suspicion = self.healths[validator.index()].suspicion.lock();
             if suspicion.as_ref().is_some_and(|its| now - its.probed_at > RELAPSE_MEMORY) {
                 self.pardon(validator);
             }

@@ -45,7 +45,7 @@ pub(crate) struct Health {
     seats: Seats,
     began: Instant,
     /// By number, those of observers and of later members too.
-    standings: Vec<Standing>,
+    healths: Vec<ValidatorHealth>,
     pub distances: Arc<Distances>,
     answers: AtomicU64,
     normal_wait_ns: AtomicU64,
@@ -56,7 +56,7 @@ pub(crate) struct Health {
 }
 
 #[derive(Default)]
-struct Standing {
+struct ValidatorHealth {
     suspected: AtomicBool,
     /// Its recent waits; zero until it has answered.
     wait_ns: AtomicU64,
@@ -86,7 +86,7 @@ impl Health {
             seats,
             distances,
             began: Instant::now(),
-            standings: (0..VALIDATORS_MAX).map(|_| Standing::default()).collect(),
+            healths: (0..VALIDATORS_MAX).map(|_| ValidatorHealth::default()).collect(),
             answers: AtomicU64::new(0),
             normal_wait_ns: AtomicU64::new(assumed_wait.as_nanos() as u64),
             silence_ns: AtomicU64::new(0),
@@ -106,7 +106,7 @@ impl Health {
     }
 
     pub fn record_request(&self, validator: ValidatorId, now: Instant) {
-        let asked_ns = &self.standings[validator.index()].asked_ns;
+        let asked_ns = &self.healths[validator.index()].asked_ns;
         if asked_ns.load(Relaxed) == 0 {
             asked_ns.store(self.clock_ns(now), Relaxed);
         }
@@ -115,16 +115,16 @@ impl Health {
     /// Two threads may lose each other's sample, which an average can bear.
     pub fn record_answer(&self, validator: ValidatorId, wait: Duration) {
         if wait > self.patience() {
-            self.standings[validator.index()].overdue_ns.store(self.clock_ns(Instant::now()), Relaxed);
+            self.healths[validator.index()].overdue_ns.store(self.clock_ns(Instant::now()), Relaxed);
         }
         let samples = SAMPLES_MAX.min(self.answers.fetch_add(1, Relaxed) + 1);
         let sample = wait.min(2 * self.patience()).as_nanos() as u64;
         self.normal_wait_ns
             .store((self.normal_wait_ns.load(Relaxed) * (samples - 1) + sample) / samples, Relaxed);
-        self.standings[validator.index()].asked_ns.store(0, Relaxed);
+        self.healths[validator.index()].asked_ns.store(0, Relaxed);
         self.record_sign_of_life(validator);
         let sent_ns = self.clock_ns(Instant::now()).saturating_sub(wait.as_nanos() as u64);
-        self.standings[validator.index()].reached_ns.fetch_max(sent_ns, Relaxed);
+        self.healths[validator.index()].reached_ns.fetch_max(sent_ns, Relaxed);
         self.record_wait(validator, sample);
     }
 
@@ -134,7 +134,7 @@ impl Health {
     }
 
     fn record_wait(&self, validator: ValidatorId, sample: u64) {
-        let its = &self.standings[validator.index()].wait_ns;
+        let its = &self.healths[validator.index()].wait_ns;
         let before = Some(its.load(Relaxed)).filter(|&wait| wait > 0).unwrap_or(sample);
         its.store(((before * 7 + sample) / 8).max(1), Relaxed);
     }
@@ -148,7 +148,7 @@ impl Health {
     }
 
     fn record_sign_of_life(&self, validator: ValidatorId) {
-        self.standings[validator.index()].heard_ns.store(self.clock_ns(Instant::now()), Relaxed);
+        self.healths[validator.index()].heard_ns.store(self.clock_ns(Instant::now()), Relaxed);
     }
 
     /// `silent` had stopped by the time `silent_by`, and the `living` have been heard just now.
@@ -163,13 +163,13 @@ impl Health {
     }
 
     pub fn is_suspected(&self, validator: ValidatorId) -> bool {
-        self.standings[validator.index()].suspected.load(Relaxed)
+        self.healths[validator.index()].suspected.load(Relaxed)
     }
 
     pub fn suspect(&self, validator: ValidatorId) {
-        let (standing, now) = (&self.standings[validator.index()], Instant::now());
-        let mut suspicion = standing.suspicion.lock();
-        if !standing.suspected.swap(true, Relaxed) {
+        let (health, now) = (&self.healths[validator.index()], Instant::now());
+        let mut suspicion = health.suspicion.lock();
+        if !health.suspected.swap(true, Relaxed) {
             let recent = suspicion.as_ref().filter(|last| now - last.since < RELAPSE_MEMORY);
             let relapses = recent.map_or(0, |last| RELAPSES_MAX.min(last.relapses + 1));
             *suspicion = Some(Suspicion { since: now, relapses, probed_at: now, probes_passed: 0 });
@@ -179,13 +179,13 @@ impl Health {
     }
 
     pub fn pardon(&self, validator: ValidatorId) {
-        self.standings[validator.index()].suspected.store(false, Relaxed);
+        self.healths[validator.index()].suspected.store(false, Relaxed);
     }
 
     /// Whether it is time to send this suspect a copy of a request, to see if it has recovered. An eager client
     /// overlooks its relapses.
     pub fn take_probe(&self, validator: ValidatorId, now: Instant, is_eager: bool) -> bool {
-        let mut suspicion = self.standings[validator.index()].suspicion.lock();
+        let mut suspicion = self.healths[validator.index()].suspicion.lock();
         let interval = |relapses: u32| PROBE_INTERVAL_MIN * if is_eager { 1 } else { 1 << relapses };
         let due = suspicion.as_mut().filter(|s| now - s.probed_at >= interval(s.relapses));
         due.map(|suspicion| suspicion.probed_at = now).is_some()
@@ -193,7 +193,7 @@ impl Health {
 
     /// Takes the result of a probe. It takes so many prompt answers in a row to clear the suspect.
     pub fn record_probe(&self, validator: ValidatorId, is_prompt: bool, needed: u32) {
-        if let Some(suspicion) = &mut *self.standings[validator.index()].suspicion.lock() {
+        if let Some(suspicion) = &mut *self.healths[validator.index()].suspicion.lock() {
             suspicion.probes_passed = if is_prompt { suspicion.probes_passed + 1 } else { 0 };
             if suspicion.probes_passed >= needed {
                 self.pardon(validator);
@@ -215,7 +215,7 @@ impl Health {
 
     /// Whether `validator` has lately outlasted the patience, and it is time to see if another would do better.
     pub fn take_trial(&self, validator: ValidatorId, now: Instant) -> bool {
-        let Standing { overdue_ns, tried_ns, .. } = &self.standings[validator.index()];
+        let ValidatorHealth { overdue_ns, tried_ns, .. } = &self.healths[validator.index()];
         let (now_ns, interval_ns) = (self.clock_ns(now), TRIAL_INTERVAL.as_nanos() as u64);
         let is_recent = |time_ns: &AtomicU64| time_ns.load(Relaxed) > now_ns.saturating_sub(interval_ns);
         let is_due = is_recent(overdue_ns) && !is_recent(tried_ns);

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use switchyard_types::*;
+use switchyard_types::{Generation, SubmissionId};
 
 use super::{LineResult, Verdict};
 use crate::{Client, Error};

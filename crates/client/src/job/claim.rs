@@ -11,7 +11,10 @@ use std::sync::Arc;
 
 use futures_util::future::try_join;
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, ClaimQueue, ClaimStanding, ClosedName, FINAL_CLAIM, FormatVersion, JobProgress, NameState,
+    Scope, Transfer, claim_label, claim_standing, job_mark, sort_for_claims,
+};
 use tokio::time::{Duration, Instant};
 
 use super::{Job, Run, Verdict};
@@ -101,7 +104,7 @@ impl Run {
     }
 
     /// Ends only if a rival has won. The ledger heeds no final claim, so it would keep a job of several payers waiting.
-    pub(super) async fn proved_loss(&self) -> Error {
+    pub(super) async fn proved_rollback(&self) -> Error {
         if self.job.actors().len() > 1 {
             tokio::time::sleep(RIVAL_LOOK_DELAY).await;
             if let Err(lost @ Error::Refused { cause: Cause::Conflict, .. }) = self.require_no_rival().await

@@ -2,7 +2,9 @@
 //! its hash, or its receipt, shows which lines it held.
 
 use switchyard_types::limits::{SUBMISSION_TRANSFERS_MAX, VERSION_1_NAME_LIFETIME};
-use switchyard_types::*;
+use switchyard_types::{
+    ClosedName, Cut, FirstUse, FormatVersion, Height, NameState, OldPart, Scope, Timestamp, contents_mark,
+};
 
 use super::lane::{Bar, Progress};
 use super::{Job, LineResult, Verdict, actor_at, line_at};

@@ -1,9 +1,9 @@
 //! The names that follow from a job's own: that of its retry, and that of its rest after the upgrade.
 //!
 //! Such a name is safe only because its sender has just read what it rests on. Written by hand it rests on nothing, and
-//! after a loss it would pay beside the job itself. So a caller can continue what has begun under it, and begin nothing.
+//! after a rollback it would pay beside the job itself. So a caller can continue what has begun under it, and begin nothing.
 
-use switchyard_types::*;
+use switchyard_types::{Content, Name, NameState, SubmissionError, is_derived_label};
 
 use crate::names::history_unknown;
 use crate::{Cause, Client, Error};

@@ -1,7 +1,10 @@
 //! A name together with those that follow from it. Whoever reports on a name, or retries it, must read them all.
 
 use futures_util::future::try_join;
-use switchyard_types::*;
+use switchyard_types::{
+    FirstResult, FirstUse, IncludedCut, JobProgress, Lookup, NameState, OldPart, Scope, claim_label,
+    refused_label, rest_label,
+};
 
 use crate::names::history_unknown;
 use crate::{Client, Error};

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use switchyard_types::*;
+use switchyard_types::{FormatVersion, Height, Lookup, Note, Outcome, Scope, SubmissionError, SubmissionId};
 
 use super::{Job, LineResult};
 use crate::{Client, Error};

@@ -10,7 +10,10 @@ use std::collections::BTreeMap;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Content, CurrencyId, Entry, FormatVersion, Height, Lookup, MemberOrder, NameState,
+    Note, Outcome, Scope, stems_of_tries,
+};
 
 use super::{LineResult, refused_label};
 use crate::{Client, Error};

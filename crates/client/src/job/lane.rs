@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::OptionFuture;
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{Generation, Height, NameState, Terms, job_mark, limits};
 use tokio::sync::Semaphore;
 use tokio::time::{Duration, Instant, sleep};
 

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, FORMER_ISSUERS_LABEL, FORMER_ISSUERS_MAX, FormatVersion, IssuerLineage, Line, NameState,
+    Operation, Outcome, Scope, SubmissionError, Transfer, labels_of_tries,
+};
 
 use super::Job;
 use crate::{Client, Error, Keys};

@@ -34,7 +34,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use switchyard_types::limits::{BATCH_BYTES_MAX, SUBMISSION_TRANSFERS_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    Action, After, Content, Cut, GenerationMark, Line, LineRef, Name, Offset, Scope, SubmissionError,
+    SubmissionId, Terms, Timestamp,
+};
 pub use switchyard_types::{claim_label, is_claim, refused_label};
 
 pub use self::family::{NameFamily, NamePart};
@@ -111,7 +114,7 @@ impl Job {
     }
 
     /// It is reported and finished, but never begun. Paying it fails with `otherwise` on a chain that holds none of its
-    /// lines, as after a loss.
+    /// lines, as after a rollback.
     #[must_use]
     pub fn only_if_begun(self, otherwise: Error) -> Self {
         Self { unless_begun: Some(otherwise), ..self }
@@ -145,7 +148,7 @@ impl Job {
     }
 
     /// None of its lines is included once its key's fence has been [raised](crate::Client::raise_fence) again, or the
-    /// network has accepted a loss.
+    /// network has accepted a rollback.
     #[must_use]
     pub fn fence(self, fence: impl Into<Fence>) -> Self {
         Self { terms: fence.into().impose(self.terms), ..self }
@@ -300,6 +303,9 @@ fn actor_at(action: &Action, place: usize) -> Scope {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
+    use switchyard_types::{
+        AccountId, Digest, Generation, LineDetail, SecretKey, Submission, Transfer, encode,
+    };
 
     use super::*;
 

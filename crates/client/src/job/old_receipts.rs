@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use switchyard_api::Cause;
 use switchyard_types::limits::VERSION_1_NAME_LIFETIME;
-use switchyard_types::*;
+use switchyard_types::{
+    Cut, FirstUse, FormatVersion, Header, Height, Lookup, Name, Outcome, Scope, Timestamp, job_mark,
+};
 use tokio::time::timeout;
 
 use super::closed::results_of_actor;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, LineRef, Scope, ValidatorId};
 
 use super::{Run, line_at};
 use crate::suspension::suspension_text;
@@ -15,7 +15,7 @@ impl Run {
     pub(super) async fn paused_sets(&self) -> (BTreeSet<Vec<usize>>, Option<Error>) {
         let paused = Box::pin(self.paused_accounts()).await.unwrap_or_default().into_iter().map(|account| {
             let detail = format!(
-                "the currency of account {account} has been paused since a loss, until the issuer resumes it"
+                "the currency of account {account} has been paused since a rollback, until the issuer resumes it"
             );
             (account, detail)
         });

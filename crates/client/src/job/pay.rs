@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{Generation, Lookup, SubmissionError};
 
 use super::call::Signed;
 use super::lane::{Bar, Lane, Progress};
@@ -52,7 +52,7 @@ impl Client {
         let end = tokio::select! {
             biased;
             end = lane.pay((self, job, generation), keys, |one| receipt = Some(one)) => end,
-            lost = Box::pin(run.proved_loss()) => return Err(lost),
+            lost = Box::pin(run.proved_rollback()) => return Err(lost),
         };
         if let Err(error) = end {
             return Err(Box::pin(run.explain_conflict(error)).await);

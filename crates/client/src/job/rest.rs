@@ -2,9 +2,9 @@
 //!
 //! A payer's open lines go under a name that follows from the job's, and are counted from 0 there. A chain's closed names
 //! never change once its import has ended, and a run signs the generation in which it has read them. So all senders agree
-//! on which lines are open, and a loss that changes those has undone the second name too.
+//! on which lines are open, and a rollback that changes those has undone the second name too.
 
-use switchyard_types::*;
+use switchyard_types::{Cut, Name, rest_label};
 
 use super::Job;
 use super::lane::{Bar, Progress};

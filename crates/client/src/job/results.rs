@@ -1,6 +1,9 @@
 //! What has become of a job's lines.
 
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Generation, Handoff, Header, Height, HoldId, IncludedCut, JobProgress, Outcome, Scope,
+    SubmissionId, Timestamp, hold_id,
+};
 
 use crate::{Client, Confirmation, Error};
 

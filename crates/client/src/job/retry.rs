@@ -4,7 +4,7 @@
 //!
 //! 1. The name follows from the first one, and the payer stays the same. So each refusal is tried again at most once.
 //! 2. The try signs the generation in which it has just read the refusal. Every chain that includes it therefore holds the
-//!    refusal. A loss undoes the try alone or both, and after that the call finds out anew whether the line is refused.
+//!    refusal. A rollback undoes the try alone or both, and after that the call finds out anew whether the line is refused.
 //!
 //! Releases before 0.7.0 did not always keep rule 1, so only the caller can say that their refusals are still unpaid.
 
@@ -12,7 +12,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{
+    Action, HoldState, Line, NameState, Operation, Outcome, SubmissionError, SubmissionId, refused_label,
+};
 
 use super::call::Signed;
 use super::{Job, LineResult, NameFamily, Payment, Results, Verdict};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use switchyard_api::Cause;
-use switchyard_types::*;
+use switchyard_types::{Generation, Scope, limits};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -16,7 +16,7 @@ use crate::{Client, Confirmation, Error, Keys};
 
 /// A submission and its receipt take about as many bytes as this many lines.
 const SUBMISSION_LINES: usize = 6;
-/// How many lines may be in flight. It starts with what a slow line carries well within an id's life, and grows by each
+/// How many lines may be in flight. It starts with what a slow uplink carries well within an id's life, and grows by each
 /// payer that is prompt. With a round trip of 200 ms, the most allows 160,000 payers a second.
 const WINDOW_LINES: RangeInclusive<usize> = 20_000..=230_000;
 const PROMPT: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 12);

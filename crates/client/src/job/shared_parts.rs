@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use switchyard_types::*;
+use switchyard_types::{ClosedName, Cut, Name, NameState, OldPart, job_mark};
 
 use super::lane::Progress;
 use super::{Job, LineResult, Verdict, actor_at, line_at};

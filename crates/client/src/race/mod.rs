@@ -2,7 +2,7 @@
 //! answer only witnesses can bear out. All other submissions go through the [dispatcher](switchyard_dispatch).
 //!
 //! 1. The first attempt goes to the preferred validator, unless that is a suspect. Its requests then spread over the near
-//!    validators, since a stand-in must prove its answers.
+//!    validators, since a failover validator must prove its answers.
 //! 2. A validator that is down, silent, behind or lying becomes a suspect, and another is asked at once.
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
 //!    oldest requests get those first. It then chooses among the sound validators by chance.
@@ -10,9 +10,9 @@
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect.
 //! 6. A suspect gets an occasional copy that nobody waits for. Prompt answers clear it.
-//! 7. A refusal stands only when more validators sign it than can lie, in a generation that stands. A receipt outranks `used`, so
+//! 7. A refusal stands only when more validators sign it than can lie, in a canonical generation. A receipt outranks `used`, so
 //!    that stands only once the others have been asked too. `pruned` stands only once all have answered.
-//! 8. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
+//! 8. An attempt whose bytes are [still arriving](crate::connection) is not overdue if it is a bulk one, and outlasts the
 //!    timeout unless it is a single payment, or [no quorum is live](crate::overtime). A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
 //! 9. If reads of balances and statuses are [heavy](many), a validator that has been overdue must now and then race another from
@@ -41,8 +41,8 @@ use self::stall::Stall;
 use self::tally::rests_on_chain;
 pub(crate) use self::tally::{Tally, is_final, is_for_now};
 use crate::absent::Dispensable;
+use crate::connection::{self, Copies, TRICKLE_MAX};
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
-use crate::line::{self, Copies, TRICKLE_MAX};
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::setback::Setback;
 use crate::{Client, Error};
@@ -200,8 +200,8 @@ impl Client {
         }
         let waits = race.running.iter().map(|attempt| attempt.started.elapsed());
         race.tally.was_arriving = race.kind == Kind::Read
-            && waits.chain([race.longest_attempt]).any(|wait| wait >= line::PAUSE_MIN)
-            && self.shared.bulk_links.made().any(|link| link.line.heard_since(race.began).is_some());
+            && waits.chain([race.longest_attempt]).any(|wait| wait >= connection::PAUSE_MIN)
+            && self.shared.bulk_links.made().any(|link| link.connection.heard_since(race.began).is_some());
         Err(race.tally.give_up(race.kind, race.running.validators().next()))
     }
 }
@@ -340,7 +340,7 @@ where
         self.hedge_at = now + self.health.patience() * (1 << self.hedges.saturating_sub(2).min(3));
         let attempt = Attempt { validator, started: now, at_suspect: self.health.is_suspected(validator) };
         if self.client.is_bulk && self.kind == Kind::Read {
-            self.copies.add(&self.client.link(validator).line);
+            self.copies.add(&self.client.link(validator).connection);
         }
         self.running.push(attempt, (self.ask)(validator));
     }
@@ -463,7 +463,7 @@ where
     }
 
     fn excuse(&self, attempt: Attempt, longest: Duration) -> Instant {
-        self.client.link(attempt.validator).line.excuse(attempt.started, longest)
+        self.client.link(attempt.validator).connection.excuse(attempt.started, longest)
     }
 
     fn only_the_silent_remain(&self, now: Instant) -> bool {

@@ -37,7 +37,7 @@ where
     }
 
     pub(super) fn is_silent(&self, attempt: Attempt, now: Instant) -> bool {
-        now >= self.client.link(attempt.validator).line.awaited_since(attempt.started) + SILENCE_MAX
+        now >= self.client.link(attempt.validator).connection.awaited_since(attempt.started) + SILENCE_MAX
     }
 
     /// Begins another round of the busy observers, if `source` ends this one.

@@ -279,7 +279,7 @@ impl Tally {
             (heard, needed) => detail += &format!("; {heard} answered, but no {needed} of them agree"),
         }
         if self.was_arriving {
-            detail += "; long answers need a line of at least 1 Mbit/s, so check this client's";
+            detail += "; long answers need an uplink of at least 1 Mbit/s, so check this client's";
         }
         detail
     }

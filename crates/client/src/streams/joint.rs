@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use switchyard_api::{Cause, JointAnswer, Refusal};
-use switchyard_types::*;
+use switchyard_types::{Digest, Entry, Height, JointInclusion, Outcome, ProofError, Submission, ValidatorId};
 
 use super::Answer;
 use crate::Confirmation;

@@ -1,6 +1,6 @@
 //! Notices that a validator's machine has fallen behind the chain, so that it answers late although the network is prompt.
 //!
-//! Waits cannot tell that from a backlog, which would only follow its load to a stand-in. Heights can, and cost no copies. A near
+//! Waits cannot tell that from a backlog, which would only follow its load to a failover validator. Heights can, and cost no copies. A near
 //! rival is asked how far it has come, and a little later the validator is. Whatever delays this client or its line only makes
 //! the second height larger.
 

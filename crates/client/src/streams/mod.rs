@@ -27,7 +27,7 @@ use crate::setback::Setback;
 
 /// How often open submissions are searched for those whose generation has ended.
 const GENERATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
-/// A validator answers nothing of a message until it has all of it. On a slow line, a long message would look like a validator
+/// A validator answers nothing of a message until it has all of it. On a slow uplink, a long message would look like a validator
 /// that passes its submissions over. Messages that are ready together still share their packets.
 const MESSAGE_BYTES_MAX: usize = 4 << 10;
 

@@ -74,7 +74,8 @@ impl Streams {
                 checker.newest_first.truncate(STREAM_FINALITIES_KEPT);
             }
             let Answers { answers, joint_answers, credit, pulse, slow, draining, .. } = reply;
-            let signs = Signs { credit, is_pulse: pulse, is_slow: slow, is_draining: draining };
+            let is_receiving = count == 0 && !pulse && !draining;
+            let signs = Signs { credit, is_pulse: pulse, is_receiving, is_slow: slow, is_draining: draining };
             let sent = self.awaited(validator, answers.iter().map(|answer| answer.number));
             let mut answers = checker.check_all(answers, sent)?;
             for answer in &joint_answers {

@@ -10,24 +10,26 @@ use futures_util::future::try_join;
 use switchyard_api::Cause::{Behind, Expired, HistoryUnknown, Overtaken};
 use switchyard_api::SubmitRequest;
 use switchyard_api::question::Call;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Content, GenerationMark, GenerationPlace, Scope, Submission, SubmissionId, ValidatorId, limits,
+};
 use tokio::time::{sleep, timeout};
 
 use super::{Start, is_proved};
+use crate::canonical::Asking;
 use crate::confirmation::judge_receipts;
 use crate::history::check_receipt;
 use crate::link::Link;
 use crate::names::HISTORY_UNKNOWN;
 use crate::race::Plan;
 use crate::setback::Setback;
-use crate::standing::Asking;
 use crate::streams::Ticket;
 use crate::{Client, Confirmation, Error, IN_FLIGHT_MAX, PaymentStatus, now};
 
 const GENERATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// After this, a submission that has outlived its generation asks the validators by itself as well.
 const WITNESSES_WAIT_MAX: Duration = Duration::from_secs(5);
-/// Such submissions ask only on this beat, so their requests are full however quick the line is.
+/// Such submissions ask only on this beat, so their requests are full however quick the uplink is.
 const QUESTION_BEAT: Duration = Duration::from_millis(100);
 const OUTLIVED: &str = "it was signed before a recovery or an upgrade, and no block holds it";
 
@@ -133,7 +135,7 @@ impl Client {
         }
     }
 
-    /// Refuses a submission whose generation the chain that stands has never had. Validators cannot tell such a one from
+    /// Refuses a submission whose generation the canonical chain has never had. Validators cannot tell such a one from
     /// a generation that they have yet to hear of, but a fresh proof can.
     async fn require_known_generation(&self, mark: GenerationMark) -> Result<(), Error> {
         let is_unknown = || matches!(self.epochs().place_of(mark), GenerationPlace::Unknown);
@@ -273,7 +275,7 @@ impl Client {
             if !has_news && outgoing.start.is_new(&outgoing.content, &receipt) {
                 return Ok(receipt);
             }
-            match self.stands(asking).await {
+            match self.is_canonical(asking).await {
                 Ok(true) => return Ok(receipt),
                 Ok(false) => {}
                 Err(error) => return Err(unknown(error)),

@@ -13,17 +13,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use switchyard_dispatch::{Binding, End, Request, Sent};
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    Content, GenerationMark, Scope, Submission, SubmissionError, SubmissionId, ValidatorId, encode,
+};
 use tokio::time::Instant;
 
 use self::confirm::{Outgoing, Round};
 pub use self::pipeline::{Finished, Pipeline};
 pub(crate) use self::unsent::Unsent;
+use crate::canonical::Asking;
 use crate::chain::Chain;
 use crate::client::TIMEOUT_MAX;
 use crate::race::{Kind, Plan, Tally, is_for_now};
 use crate::setback::Setback;
-use crate::standing::Asking;
 use crate::streams::{Answer, Ended, Ticket};
 use crate::{Client, Confirmation, Error, Stopwatch};
 
@@ -270,7 +272,7 @@ impl Client {
         refusal: Option<(ValidatorId, Answer)>,
     ) -> Error {
         let refusal = refusal.and_then(|(validator, answer)| Some((validator, answer.err()?)));
-        let is_connected = self.link(waits_for).line.is_open();
+        let is_connected = self.link(waits_for).connection.is_open();
         let setbacks = refusal.map_or_else(|| self.streams().failures(began), |refusal| vec![refusal]);
         if !has_left && is_connected && setbacks.is_empty() {
             let detail =

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use switchyard_dispatch::{Binding, Request};
-use switchyard_types::*;
+use switchyard_types::{Submission, ValidatorId, encode};
 
 use crate::{Client, Confirmation, Error};
 
 impl Client {
     /// Sends a new `submission` to `validator` once, however busy that is. It never waits for credit, tries again or asks another,
-    /// and it takes no proof that the receipt's chain stands. To pay, use [`Self::submit`].
+    /// and it takes no proof that the receipt's chain is canonical. To pay, use [`Self::submit`].
     #[doc(hidden)]
     pub async fn offer(
         &self,

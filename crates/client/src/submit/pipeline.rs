@@ -12,7 +12,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
 use super::{Start, Way};
-use crate::standing::Asking;
+use crate::canonical::Asking;
 use crate::streams::{Ended, Waiter};
 use crate::{Client, Confirmation, Error};
 

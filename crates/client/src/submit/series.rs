@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{After, Content, Cut, Submission, ValidatorId};
 
 use super::confirm::{Outgoing, Round};
 use super::{encoded, require_fresh};

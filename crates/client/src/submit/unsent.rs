@@ -1,5 +1,5 @@
 //! The submissions that no validator has had yet. A block that holds one is made after it was signed, so its receipt
-//! cannot be one that an earlier recovery has undone, and it needs no [proof of freshness](crate::standing). That follows from
+//! cannot be one that an earlier recovery has undone, and it needs no [proof of freshness](crate::canonical). That follows from
 //! the order of events alone. The limits on time only add a proof where the signing lies long ago.
 
 use std::time::Duration;

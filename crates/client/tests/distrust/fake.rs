@@ -66,7 +66,7 @@ pub enum Conduct {
     Slow,
     /// Takes eight seconds over each read.
     Pauses,
-    /// Takes three seconds to prove that its chain stands, and does all else at once.
+    /// Takes three seconds to prove that its chain is canonical, and does all else at once.
     ProvesLate,
     /// Answers every request for a proof of freshness with the first that it has gathered.
     RepeatsProof,
@@ -94,7 +94,7 @@ pub enum Conduct {
     ReplaysOnce,
     /// Fills its streams with messages that answer nothing.
     Murmurs,
-    /// As `Murmurs`, as fast as a slow line, and never ends an answer to a read.
+    /// As `Murmurs`, as fast as a slow uplink, and never ends an answer to a read.
     Babbles,
     /// Fills its streams as `Babbles` does, and takes half a second over each page of accounts.
     DripsPages,
@@ -204,7 +204,7 @@ impl Fakes {
         *self.validators[validator].distance.lock() = Some(round_trip);
     }
 
-    /// From now on each says that the chain stands, and otherwise behaves as before.
+    /// From now on each says that the chain is canonical, and otherwise behaves as before.
     pub fn let_all_attest(&self) {
         self.validators.iter().for_each(|fake| *fake.always_attests.lock() = true);
     }

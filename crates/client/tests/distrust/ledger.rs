@@ -136,7 +136,7 @@ impl Chain {
             .push((Finality::new(vec![header.clone()], certificate), Block { header, entries: Vec::new() }));
     }
 
-    /// A loss of version 5 builds on the blocks up to `base`. Those after the `certified` one were only sealed, and those from
+    /// A rollback of version 5 builds on the blocks up to `base`. Those after the `certified` one were only sealed, and those from
     /// `rivals` on are others than this chain had.
     pub fn lose(&mut self, certified: usize, rivals: usize, base: usize) {
         for place in rivals - 1..=base {
@@ -150,8 +150,8 @@ impl Chain {
             Some(SealedBlocks { certified: Height(certified as u64), certified_block, unlisted: 0, listed });
         let (round, sequence, proposal, height, block) = Default::default();
         let blank = Decision::on(&self.epoch, Frontier { round, sequence, proposal, height, block });
-        let loss = Loss { sealed, ..Decision { accepts_loss: true, ..blank }.loss().unwrap() };
-        self.give_up_by(Height(base as u64 + 1), Recovery { loss: Some(loss) });
+        let rollback = Rollback { sealed, ..Decision { accepts_loss: true, ..blank }.rollback().unwrap() };
+        self.give_up_by(Height(base as u64 + 1), Recovery { rollback: Some(rollback) });
         let Handoff { header, certificate } = self.recovery.clone().unwrap();
         self.blocks.truncate(base + 1);
         self.blocks[base].1 = Block { header, entries: Vec::new() };
@@ -198,13 +198,13 @@ impl Chain {
         Handoff { certificate: self.seal(&header, Round(0), VALIDATORS).certificate, header }
     }
 
-    /// A loss of all blocks, which goes back to the founding keys of these `members`. Returns its decision.
+    /// A rollback of all blocks, which goes back to the founding keys of these `members`. Returns its decision.
     pub fn lose_the_keys_of(&mut self, members: Vec<ValidatorId>) -> Approved<Decision> {
         let (round, sequence, proposal, height) = Default::default();
         let base = Frontier { round, sequence, proposal, height, block: self.genesis.header().hash() };
         let mut motion = Decision { accepts_loss: true, ..Decision::on(&self.epoch, base) };
         motion.undone.validator_keys = members;
-        self.give_up_by(Height(1), Recovery { loss: motion.loss() });
+        self.give_up_by(Height(1), Recovery { rollback: motion.rollback() });
         let header = self.recovery.take().unwrap().header;
         let certificate = self.seal(&header, motion.round(), VALIDATORS).certificate;
         let block = Block { header: header.clone(), entries: Vec::new() };

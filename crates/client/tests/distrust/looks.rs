@@ -256,7 +256,7 @@ async fn thieves_keep_no_client_by_copying_the_id_of_the_honest_era() {
     }
 }
 
-/// Validator 6 has missed a loss that went back to five founding keys. Only the decision shows that it would give way.
+/// Validator 6 has missed a rollback that went back to five founding keys. Only the decision shows that it would give way.
 #[tokio::test(start_paused = true)]
 async fn a_rival_ends_when_the_decision_comes_to_light_although_its_address_has_fallen_silent() {
     tick_while_idle();

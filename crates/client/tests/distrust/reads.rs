@@ -167,7 +167,7 @@ async fn a_slow_archive_is_waited_for_and_a_silent_one_leaves_the_matter_open() 
     let mut conducts = [Refuses(Cause::Pruned); VALIDATORS];
     conducts[4] = Slow;
     let net = three_blocks(&conducts);
-    // These have pruned the block, and still know that it stands.
+    // These have pruned the block, and still know that it is canonical.
     [5, 6].into_iter().for_each(|other| net.set(other, Lacks(1)));
     net.client.block(Height(1)).await.unwrap();
     net.set(4, Frozen);

@@ -390,7 +390,7 @@ async fn a_refusal_that_a_new_key_or_account_would_undo_is_not_final() {
 }
 
 #[tokio::test]
-async fn a_validator_that_keeps_its_line_busy_with_a_file_leaves_time_to_ask_another() {
+async fn a_validator_that_keeps_its_connection_busy_with_a_file_leaves_time_to_ask_another() {
     let net = Fakes::start(&[Murmurs]);
     let transfers = vec![net.payment(1, None).content.lines().next().unwrap().transfer.clone(); 2000];
     let part = net.client.sign_under(

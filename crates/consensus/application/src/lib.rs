@@ -4,7 +4,7 @@
 //! It must therefore be able to undo whatever is not committed. It has no threads or clock, and every result is a
 //! function of the chain.
 
-use switchyard_types::*;
+use switchyard_types::{Batch, Commit, Digest, Execution, Fate, Header, Proposal, Step, Submission};
 
 pub trait Application {
     /// What an execution needs from the disk.

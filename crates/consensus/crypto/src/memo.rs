@@ -64,7 +64,7 @@ mod tests {
     fn a_remembered_signature_serves_no_other_key_purpose_or_message() {
         remember_good_signatures();
         let [key, other_key] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
-        let [context, other] = [Purpose::Mark, Purpose::Parcel].map(|its| Context::new(its, &Digest::ZERO));
+        let [context, other] = [Purpose::Mark, Purpose::Payload].map(|its| Context::new(its, &Digest::ZERO));
         let signature = key.sign(&context, b"pay");
         for _ in 0..2 {
             assert!(key.public_key().verifies(&context, b"pay", &signature));

@@ -24,7 +24,7 @@ pub enum Purpose {
     Statement = 2,
     Approval = 3,
     Mark = 4,
-    Parcel = 20,
+    Payload = 20,
     Genesis = 5,
     Possession = 6,
     OperatorChange = 7,

@@ -15,7 +15,7 @@ pub const CAP_BYTES_DEFAULT: usize = 384 << 20;
 /// The cap unless one is configured. Up to 1 GiB it keeps each peer's share about what it is among 49. Beyond that
 /// it is little more than the least, so that the largest network fits machines of 4 GiB.
 pub fn usual_cap_bytes(committee: Committee) -> usize {
-    peers_cap_bytes(committee) + PIECES_BYTES_MORE + CLIENT_BYTES_MORE
+    peers_cap_bytes(committee) + SHARDS_BYTES_MORE + CLIENT_BYTES_MORE
 }
 
 /// The least cap that gives peers their usual shares. An origin takes its own share for that at its peers, so the usual
@@ -58,22 +58,22 @@ pub const COMMIT_RELEASES_BYTES_MAX: usize =
     SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * Release::BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
-/// One author's newest parcels, whole or half built, under the least cap. The leader is sure of what the recent holds leave of it.
-pub const PIECES_BYTES_MAX: usize = 12 << 20;
+/// One author's newest payloads, whole or half built, under the least cap. The leader is sure of what the recent holds leave of it.
+pub const SHARDS_BYTES_MAX: usize = 12 << 20;
 /// The same for all authors together.
-pub const ALL_PIECES_BYTES_MAX: usize = 16 << 20;
+pub const ALL_SHARDS_BYTES_MAX: usize = 16 << 20;
 /// What both grow by, once the peers have their usual shares. A heavy load fills the least room in under half a second, and a
-/// parcel whose last pieces take longer than that would be forgotten before they come.
-const PIECES_BYTES_MORE: usize = 32 << 20;
-/// Of that, the recent holds that parcels may cite, and those of authors that neither lead nor are busy.
+/// payload whose last shards take longer than that would be forgotten before they come.
+const SHARDS_BYTES_MORE: usize = 32 << 20;
+/// Of that, the recent holds that payloads may cite, and those of authors that neither lead nor are busy.
 pub const HOLDS_BYTES_MAX: usize = 5 << 20;
 pub const STRAY_HOLDS_BYTES_MAX: usize = 256 << 10;
 /// What busy origins' unproposed batches may take beyond their shares of the pool.
 pub const LENT_BYTES_MAX: usize = 48 << 20;
 /// The part of it that is lent only from version 5 on, since earlier releases have no such room.
 pub const LENT_BYTES_SINCE_V5: usize = 32 << 20;
-/// Pieces that have overtaken their author's plan.
-pub const PIECES_EARLY_BYTES_MAX: usize = 512 << 10;
+/// Shards that have overtaken their author's plan.
+pub const SHARDS_EARLY_BYTES_MAX: usize = 512 << 10;
 /// Replies being read from disk for peers.
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
 /// Clients' submissions, with room for their answers.
@@ -87,7 +87,7 @@ const SPARE_PARTS: usize = 6;
 pub const PEER_STATE_BYTES_MAX: usize = 224 << 10;
 /// Each peer's requests that wait to be served.
 pub const REQUESTS_BYTES_PER_PEER_MAX: usize = 24 << 10;
-/// What each peer has this validator keep about each validator: two distances, a place in a plan that may be a circle
+/// What each peer has this validator keep about each validator: two distances, a place in a plan that may be a relay group
 /// of its own, and a signature in the quorum behind a claim.
 const PAIR_BYTES: usize = size_of::<(Option<u16>, u16)>() + 80 + SIGNATURE_BYTES;
 /// Checked quorums that are remembered, and certificates that are recent or wait to be committed.
@@ -102,9 +102,9 @@ const SIGNATURE_BYTES: usize = size_of::<(ValidatorId, Signature)>();
 
 const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PROPOSALS_BYTES_MAX
-    + ALL_PIECES_BYTES_MAX
+    + ALL_SHARDS_BYTES_MAX
     + LENT_BYTES_MAX
-    + PIECES_EARLY_BYTES_MAX
+    + SHARDS_EARLY_BYTES_MAX
     + SEALED_BYTES_MAX
     + SERVING_BYTES_MAX
     + CLIENT_BYTES_MIN;
@@ -162,8 +162,8 @@ pub struct Budget {
     pub clients_bytes: usize,
     /// All that clients' connections hold: their buffers, their calls, half-sent requests and unread replies.
     pub connections_bytes: usize,
-    /// What parcels may take beyond their least room.
-    pub more_pieces_bytes: usize,
+    /// What payloads may take beyond their least room.
+    pub more_shards_bytes: usize,
     /// Frames being read, or read and not yet given to the engine, on both lanes.
     pub inbound_bytes_per_peer: usize,
     /// Frames waiting to be sent, on both lanes.
@@ -189,31 +189,31 @@ impl Budget {
             return Err(CapTooSmall { cap_bytes, validators, needed_bytes });
         }
         let more_bytes = cap_bytes.saturating_sub(peers_cap_bytes(committee));
-        let more_bytes = more_bytes.min(PIECES_BYTES_MORE + CLIENT_BYTES_MORE);
-        let more_pieces_bytes = more_bytes.min(PIECES_BYTES_MORE);
-        let clients_bytes = CLIENT_BYTES_MIN + more_bytes - more_pieces_bytes;
+        let more_bytes = more_bytes.min(SHARDS_BYTES_MORE + CLIENT_BYTES_MORE);
+        let more_shards_bytes = more_bytes.min(SHARDS_BYTES_MORE);
+        let clients_bytes = CLIENT_BYTES_MIN + more_bytes - more_shards_bytes;
         let connections_bytes = CONNECTIONS_BYTES_MIN + (cap_bytes - needed_bytes - more_bytes) / SPARE_PARTS;
-        Ok(Self::split(cap_bytes, [clients_bytes, connections_bytes, more_pieces_bytes], committee))
+        Ok(Self::split(cap_bytes, [clients_bytes, connections_bytes, more_shards_bytes], committee))
     }
 
     /// The same cap among other members. A running validator must not stop for a newcomer, so a cap that has become too
     /// small rises to the least that will do.
     #[must_use]
     pub fn among(self, committee: Committee) -> Self {
-        let kept = [self.clients_bytes, self.connections_bytes, self.more_pieces_bytes];
+        let kept = [self.clients_bytes, self.connections_bytes, self.more_shards_bytes];
         let least_bytes = needed_bytes(committee) - CLIENT_BYTES_MIN - CONNECTIONS_BYTES_MIN;
         Self::split(self.cap_bytes.max(least_bytes + kept.iter().sum::<usize>()), kept, committee)
     }
 
     fn split(cap_bytes: usize, chosen: [usize; 3], committee: Committee) -> Self {
-        let [clients_bytes, connections_bytes, more_pieces_bytes] = chosen;
+        let [clients_bytes, connections_bytes, more_shards_bytes] = chosen;
         let taken_bytes = fixed_bytes(committee) - CLIENT_BYTES_MIN + chosen.iter().sum::<usize>();
         let elastic_bytes = ((cap_bytes - taken_bytes) / committee.size()).min(ELASTIC_BYTES_PER_PEER_MAX);
         Self {
             cap_bytes,
             clients_bytes,
             connections_bytes,
-            more_pieces_bytes,
+            more_shards_bytes,
             inbound_bytes_per_peer: inbound_bytes_per_peer(committee),
             outbound_bytes_per_peer: elastic_bytes / 2,
             pool_bytes_per_peer: elastic_bytes / 2,
@@ -244,7 +244,8 @@ mod tests {
         let (from, to) = (AccountId(0), AccountId(1));
         let labelled = Transfer { from, to, amount: 1, reference: "x".into() };
         let labels = switchyard_types::HoldLabels::of((&labelled).into());
-        let release = Release { payer: from, payee: to, amount: 1, hold: Digest::ZERO, labels };
+        let release =
+            Release { payer: from, payee: to, amount: 1, hold: Digest::ZERO, labels, salt: Some([1; 16]) };
         let transfer = Transfer { from, to, amount: 1, reference: String::new() };
         let releases = SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX;
         assert!(releases <= PINNED_OR_UNWRITTEN_BYTES_MAX / encode(&transfer).len());
@@ -263,7 +264,7 @@ mod tests {
             let peers_bytes = committee.size() * elastic_bytes;
             let clients_bytes = budget.clients_bytes - CLIENT_BYTES_MIN + budget.connections_bytes;
             assert!(
-                fixed_bytes(committee) + budget.more_pieces_bytes + clients_bytes + peers_bytes <= cap_bytes
+                fixed_bytes(committee) + budget.more_shards_bytes + clients_bytes + peers_bytes <= cap_bytes
             );
             assert_eq!(budget.among(committee), budget);
             assert!(cap_bytes <= 5 << 29, "{committee:?} leaves too little of 4 GiB for the ledger");
@@ -275,7 +276,7 @@ mod tests {
         let given = |budget: Budget, validators: usize| {
             let each =
                 budget.inbound_bytes_per_peer + budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
-            budget.clients_bytes + budget.connections_bytes + budget.more_pieces_bytes + validators * each
+            budget.clients_bytes + budget.connections_bytes + budget.more_shards_bytes + validators * each
         };
         for validators in [1, 4, 49, 199, VALIDATORS_MAX] {
             let committee = Committee::new(validators);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use switchyard_types::*;
+use switchyard_types::{Batch, Content, Operation, Timestamp};
 
 /// What some submissions need of the clocks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,10 +25,10 @@ impl ClockNeeds {
     }
 
     fn with(mut self, content: &Content) -> Self {
-        for line in content.lines() {
+        for uplink in content.lines() {
             self.sets_deadline |=
-                matches!(line.detail.operation, Operation::Hold { .. } | Operation::Join(_));
-            if matches!(line.detail.operation, Operation::Accept { .. } | Operation::Join(_)) {
+                matches!(uplink.detail.operation, Operation::Hold { .. } | Operation::Join(_));
+            if matches!(uplink.detail.operation, Operation::Accept { .. } | Operation::Join(_)) {
                 self.meets_deadline = self.meets_deadline.max(Some(content.id.time()));
             }
         }

@@ -1,4 +1,4 @@
-//! The heavy work on parcels: abridging, packing, coding and hashing, and their inverses.
+//! The heavy work on payloads: abridging, packing, coding and hashing, and their inverses.
 //!
 //! A [`CodeJob`] owns all that it needs, so any thread can run it. The router has one out at a time, since the tables of payers'
 //! keys and recent holds travel with it.
@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use switchyard_types::*;
+use switchyard_types::{Batch, NetworkId, SecretKey, Time, ValidatorId, ValidatorSet};
 
-use crate::wire::{Abridger, Frames, Label, Parcel, Piece, RecentHolds, Shape, Source, ToldKeys, Unread};
-use crate::{Deal, Input};
+use crate::wire::{Abridger, Frames, Label, Payload, RecentHolds, Shape, Shard, Source, ToldKeys, Unread};
+use crate::{Dispersal, Input};
 
 /// Less work than this takes no longer than handing it to another thread.
 const LIGHT_BYTES_MAX: usize = 8 << 10;
@@ -19,17 +19,17 @@ pub struct CodeJob {
     pub(crate) signer: (NetworkId, SecretKey),
     pub(crate) tables: Tables,
     pub(crate) news: News,
-    /// This validator's parcels, as yet with no pieces, and whether each is to have tiers.
-    pub(crate) deals: Vec<(Deal, bool)>,
-    /// Others' parcels of which enough pieces have come.
-    pub(crate) parcels: Vec<(Label, Frames)>,
+    /// This validator's payloads, as yet with no shards, and whether each is to have tiers.
+    pub(crate) dispersals: Vec<(Dispersal, bool)>,
+    /// Others' payloads of which enough shards have come.
+    pub(crate) payloads: Vec<(Label, Frames)>,
 }
 
 pub struct Coded {
     pub(crate) tables: Tables,
-    pub(crate) deals: Vec<Deal>,
+    pub(crate) dispersals: Vec<Dispersal>,
     /// An error is the author's fault.
-    pub(crate) parcels: Vec<(Label, std::io::Result<Result<Parcel, Unread>>)>,
+    pub(crate) payloads: Vec<(Label, std::io::Result<Result<Payload, Unread>>)>,
 }
 
 /// What the table of holds has yet to learn.
@@ -40,7 +40,7 @@ pub(crate) struct News {
     pub fetched: Vec<Batch>,
     pub committed: Vec<Batch>,
     pub bytes: usize,
-    /// This validator deals, and so needs to know which holds it may cite.
+    /// This validator disperses, and so needs to know which holds it may cite.
     pub is_author: bool,
 }
 
@@ -57,14 +57,14 @@ impl CodeJob {
     }
 
     pub(crate) fn is_light(&self) -> bool {
-        let own = self.deals.iter().map(|(deal, _)| deal.parcel.bytes());
-        own.chain(self.parcels.iter().map(|(_, frames)| frames.shape.parcel_bytes)).sum::<usize>()
+        let own = self.dispersals.iter().map(|(dispersal, _)| dispersal.payload.bytes());
+        own.chain(self.payloads.iter().map(|(_, frames)| frames.shape.payload_bytes)).sum::<usize>()
             + self.news.fetched.iter().map(|batch| batch.bytes().len()).sum::<usize>()
             <= LIGHT_BYTES_MAX
     }
 
     pub(crate) fn finish(self) -> Coded {
-        let Self { now, signer: (network, key), mut tables, news, deals, parcels } = self;
+        let Self { now, signer: (network, key), mut tables, news, dispersals, payloads } = self;
         news.fetched
             .iter()
             .chain(&news.committed)
@@ -73,40 +73,45 @@ impl CodeJob {
             .iter()
             .filter(|_| news.is_author)
             .for_each(|batch| tables.holds.note_commit(batch.id()));
-        let keep_holds = |holds: &mut RecentHolds, author, parcel: &Parcel| {
+        let keep_holds = |holds: &mut RecentHolds, author, payload: &Payload| {
             let source = if news.streams.contains(author) { Source::Stream } else { Source::Stray };
-            parcel.batches().iter().for_each(|batch| holds.add(now, batch, source));
+            payload.batches().iter().for_each(|batch| holds.add(now, batch, source));
         };
-        let cut = |(deal, is_tiered): (Deal, bool)| {
+        let cut = |(dispersal, is_tiered): (Dispersal, bool)| {
             let holds = if is_tiered { &tables.holds } else { &RecentHolds::default() };
-            let contents = deal.parcel.contents_citing(now, &mut tables.abridger, holds);
-            keep_holds(&mut tables.holds, deal.label.author, &deal.parcel);
+            let contents = dispersal.payload.contents_citing(now, &mut tables.abridger, holds);
+            keep_holds(&mut tables.holds, dispersal.label.author, &dispersal.payload);
             let shape =
-                Shape::new(contents.len(), is_tiered).expect("a proposal and its batches fit a parcel");
-            Deal { pieces: Piece::cut_to(&network, &key, deal.label, shape, contents), ..deal }
+                Shape::new(contents.len(), is_tiered).expect("a proposal and its batches fit a payload");
+            Dispersal { shards: Shard::cut_to(&network, &key, dispersal.label, shape, contents), ..dispersal }
         };
-        let deals = deals.into_iter().map(cut).collect();
+        let dispersals = dispersals.into_iter().map(cut).collect();
         let rebuild = |(label, frames): (Label, Frames)| {
             let keys = tables.told.entry((label.author, label.start)).or_default();
-            let parcel = Parcel::rebuild(frames.shape, |index| frames.get(index), (keys, &tables.holds));
-            if let Ok(Ok(parcel)) = &parcel {
-                keep_holds(&mut tables.holds, label.author, parcel);
+            let payload = Payload::rebuild(frames.shape, |index| frames.get(index), (keys, &tables.holds));
+            if let Ok(Ok(payload)) = &payload {
+                keep_holds(&mut tables.holds, label.author, payload);
             }
-            (label, parcel)
+            (label, payload)
         };
-        let parcels = parcels.into_iter().map(rebuild).collect();
-        Coded { tables, deals, parcels }
+        let payloads = payloads.into_iter().map(rebuild).collect();
+        Coded { tables, dispersals, payloads }
     }
 }
 
 impl fmt::Debug for CodeJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "a job to cut {} parcels and rebuild {}", self.deals.len(), self.parcels.len())
+        write!(f, "a job to cut {} payloads and rebuild {}", self.dispersals.len(), self.payloads.len())
     }
 }
 
 impl fmt::Debug for Coded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} parcels that are cut and {} that are rebuilt", self.deals.len(), self.parcels.len())
+        write!(
+            f,
+            "{} payloads that are cut and {} that are rebuilt",
+            self.dispersals.len(),
+            self.payloads.len()
+        )
     }
 }

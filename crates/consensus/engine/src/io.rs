@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_protocol::{Protocol, Recipient};
-use switchyard_types::*;
+use switchyard_types::{
+    Approved, Batch, BatchId, Build, Certificate, Commit, Committee, Decision, Digest, EpochChain,
+    EpochNumber, Execution, FreshnessProof, Height, ImportStep, Outdated, Proposal, Record, SecretKey,
+    StartId, Timestamp, ValidatorId, Verified, link,
+};
 
 use crate::budget::Budget;
-use crate::wire::{Label, Lane, Parcel, Piece, Plan, Request};
+use crate::wire::{Label, Lane, Payload, Plan, Request, Shard};
 
 pub struct Config {
     pub me: ValidatorId,
@@ -19,8 +23,8 @@ pub struct Config {
     pub budget: Budget,
     /// The least time between two proposals, for operators who prefer full blocks to quick ones.
     pub proposal_interval_min: std::time::Duration,
-    /// [`crate::PACE_FLOOR`], unless a test needs a leader that makes blocks as fast as a liar could.
-    pub pace_floor: std::time::Duration,
+    /// [`crate::INTERVAL_FLOOR`], unless a test needs a leader that makes blocks as fast as a liar could.
+    pub interval_floor: std::time::Duration,
     /// How many [`Output::Check`] jobs may run at once.
     pub verifiers: usize,
     /// Unpredictable, and new at each start.
@@ -46,7 +50,7 @@ pub enum Input {
     Link { peer: ValidatorId, wire: Option<u16> },
     /// This machine's clock, about once a second.
     WallClock(Timestamp),
-    /// Every 100 ms, for each link that is up. Without it, the line counts as wide.
+    /// Every 100 ms, for each link that is up. Without it, the uplink counts as wide.
     Deliveries(Vec<(ValidatorId, link::Delivery)>),
     /// As often: for how long the engine's thread has had work since the last time, and for how much of that a core.
     /// Without it, the machine never counts as slow.
@@ -82,7 +86,7 @@ pub enum Input {
         start: StartId,
         /// Present if the members have approved it.
         approved: Option<Box<Decision>>,
-        /// The chain that an approved loss keeps, if the validator has yet to come so far. It is for the links.
+        /// The chain that an approved rollback keeps, if the validator has yet to come so far. It is for the links.
         kept: Option<Box<EpochChain>>,
     },
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
@@ -106,8 +110,8 @@ pub enum Output {
         lane: Lane,
         frame: Bytes,
     },
-    /// Send each of [`Deal::sends`] on [`Lane::Pieces`].
-    Deal(Box<Deal>),
+    /// Send each of [`Dispersal::sends`] on [`Lane::Shards`].
+    Dispersal(Box<Dispersal>),
     /// Run it on any thread.
     Code(Box<crate::CodeJob>),
     Check {
@@ -141,8 +145,8 @@ pub enum Output {
         peer: ValidatorId,
         bytes: Vec<u8>,
     },
-    /// A peer's `Message::Errand`.
-    Errand {
+    /// A peer's `Message::ProxiedRequest`.
+    ProxiedRequest {
         peer: ValidatorId,
         bytes: Vec<u8>,
     },
@@ -171,7 +175,7 @@ pub struct ReadQuestion {
     pub token: u64,
     /// Nobody can have known it before. It covers the nonces of this question, and of all earlier ones that still wait.
     pub root: Digest,
-    /// Whether a read needs the latest state. Otherwise it is enough that the chain stands.
+    /// Whether a read needs the latest state. Otherwise it is enough that the chain is canonical.
     pub wants_latest: bool,
 }
 
@@ -179,40 +183,40 @@ pub struct ReadQuestion {
 #[derive(Clone, Debug)]
 pub enum ReadVerdict {
     /// No recovery has given up this validator's chain. Reads of the latest state wait on.
-    Stands(Arc<FreshnessProof>),
-    /// The chain stands, and the state at this height or later is the latest.
+    Canonical(Arc<FreshnessProof>),
+    /// The chain is canonical, and the state at this height or later is the latest.
     Fresh(Height, Arc<FreshnessProof>),
     /// This validator cannot give the latest state. Other reads wait on.
     Behind,
 }
 
-/// This validator's parcel, on its way to the dealers.
+/// This validator's payload, on its way to the dispersers.
 #[derive(Clone, Debug)]
-pub struct Deal {
+pub struct Dispersal {
     pub label: Label,
-    pub parcel: Parcel,
+    pub payload: Payload,
     pub plan: Arc<Plan>,
     /// Their frames.
-    pub pieces: Vec<Bytes>,
+    pub shards: Vec<Bytes>,
     pub route: Route,
 }
 
-/// Which tiers of a parcel are dealt.
+/// Which tiers of a payload are dispersed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     /// The first and the reserve. This leader is sent all that it needs directly too.
-    Circles(Option<ValidatorId>),
+    RelayGroups(Option<ValidatorId>),
     /// The flat one, which takes detours. So this leader, for which everybody waits, is sent half of what it needs directly.
     Flat(Option<ValidatorId>),
     Nowhere,
 }
 
-impl Deal {
+impl Dispersal {
     pub fn sends(&self) -> impl Iterator<Item = (ValidatorId, &Bytes)> {
-        self.pieces.first().and_then(|frame| Piece::shape_in(frame)).into_iter().flat_map(move |shape| {
+        self.shards.first().and_then(|frame| Shard::shape_in(frame)).into_iter().flat_map(move |shape| {
             let (is_flat, leader, direct) = match self.route {
                 Route::Flat(leader) if shape.is_tiered() => (true, leader, shape.needed.div_ceil(2)),
-                Route::Circles(leader) => (false, leader, shape.needed),
+                Route::RelayGroups(leader) => (false, leader, shape.needed),
                 Route::Flat(_) | Route::Nowhere => (false, None, 0),
             };
             let [covers, _] = shape.covers();
@@ -220,8 +224,8 @@ impl Deal {
                 .into_iter()
                 .flat_map(move |leader| covers.clone().chain(0..direct).map(move |index| (leader, index)));
             let relayed =
-                self.plan.dealings(self.label, shape, is_flat).filter(|_| self.route != Route::Nowhere);
-            direct.chain(relayed).filter_map(|(to, index)| Some((to, self.pieces.get(index)?)))
+                self.plan.first_hops(self.label, shape, is_flat).filter(|_| self.route != Route::Nowhere);
+            direct.chain(relayed).filter_map(|(to, index)| Some((to, self.shards.get(index)?)))
         })
     }
 }
@@ -241,8 +245,8 @@ pub struct Room {
     pub bytes: usize,
     /// A client with a backlog may begin another submission only within this, so that others can pass it.
     pub window_bytes: usize,
-    /// The same for every client, while the line to the other validators is full.
-    pub line_bytes: usize,
+    /// The same for every client, while the uplink to the other validators is full.
+    pub uplink_bytes: usize,
 }
 
 impl Room {
@@ -255,7 +259,7 @@ impl Room {
         Self {
             bytes: self.bytes.saturating_sub(bytes),
             window_bytes: self.window_bytes.saturating_sub(bytes),
-            line_bytes: self.line_bytes.saturating_sub(bytes),
+            uplink_bytes: self.uplink_bytes.saturating_sub(bytes),
         }
     }
 }

@@ -9,16 +9,16 @@ mod clock_wait;
 mod coder;
 mod engine;
 mod flow;
+mod intervals;
 mod io;
-mod line;
 mod mempool;
-mod pace;
 mod peers;
 mod routing;
 mod stagger;
 mod status;
 mod sync;
 mod tuning;
+mod uplink;
 mod voting;
 mod waste;
 pub mod wire;
@@ -31,7 +31,7 @@ pub use io::*;
 pub use status::*;
 pub use switchyard_protocol::Recipient;
 pub use sync::REPLAY_BLOCKS_MAX;
-pub use tuning::{DRAIN_MAX, PACE_FLOOR};
+pub use tuning::{DRAIN_MAX, INTERVAL_FLOOR};
 pub use waste::ByCause;
 
 /// Has a fixed seed, so that a simulated run repeats. Every one is bounded in size.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use switchyard_types::*;
+use switchyard_types::{Committee, Time, ValidatorId, ValidatorSet};
 
 use crate::budget::staggered_bytes_max;
 use crate::voting::outbox::Outbox;

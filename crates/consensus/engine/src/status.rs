@@ -1,7 +1,10 @@
 //! One validator's view of itself and its peers, for operators.
 
 use serde::{Deserialize, Serialize};
-use switchyard_types::*;
+use switchyard_types::{
+    EpochNumber, Equivocation, FaultModel, FormatVersion, Frontier, Height, PublicKey, Round, StartId,
+    Switch, Timestamp, ValidatorId, ValidatorSet,
+};
 
 use crate::ByCause;
 
@@ -73,7 +76,7 @@ pub struct Counters {
     pub batches_fetched: u64,
     /// Quorums that a relay brought before the votes did.
     pub quorums_relayed: u64,
-    /// Proposals for which too few pieces came, so that more had to be asked for.
+    /// Proposals for which too few shards came, so that more had to be asked for.
     pub parcels_missed: u64,
     /// Quorums of a panel, rather than of all validators.
     pub narrow_quorums: u64,
@@ -126,7 +129,7 @@ pub struct EngineStatus {
     /// The encoded headers that only its seal covers, newest first and in hexadecimal. They prove which of the other
     /// validators' seals lie under its own.
     pub sealed_headers: Vec<String>,
-    /// It follows only because it has sealed a decision without loss, and so still has its own disk.
+    /// It follows only because it has sealed a decision without a rollback, and so still has its own disk.
     pub follows_intact: bool,
     /// The next members, if it has sealed a block that changes them and has seen no certificate for that.
     pub sealed_members: Option<ValidatorSet>,

@@ -12,7 +12,7 @@ pub const LAG_SLACK: Duration = ms(2);
 /// The most that one round trip counts towards a peer's lag.
 pub const LAG_SAMPLE_MAX: Duration = ms(25);
 /// A starved machine is slow if its timers are later by this than twice what is usual, or if they are somewhat late and it
-/// trails the others by so much. Anything less costs a panel less than a stand-in from another site would.
+/// trails the others by so much. Anything less costs a panel less than a substitute from another site would.
 pub const SLOW_STRAIN: Duration = ms(1);
 pub const SLOW_TRAILING: Duration = ms(60);
 /// How long it then calls itself slow, unless it recovers. Each relapse lengthens that.
@@ -27,9 +27,9 @@ pub const DISTANCE_FORGETTING: Duration = ms(6000);
 
 /// The wall clocks are followed as far as this past the time that is trusted. Ids outlive so small an error.
 pub const CLOCK_LEAP_MAX: Duration = ms(10_000);
-/// How near half of the clocks must be to a block's time for a hold, an accept or a join. A door asks more than a leader, and
+/// How near half of the clocks must be to a block's time for a hold, an accept or a join. An admission queue asks more than a leader, and
 /// a leader more than a voter, by as much as a proposal may age. So the next step seldom refuses what one has let pass.
-pub const CLOCKS_AGREE_AT_DOOR: Duration = ms(5000);
+pub const CLOCKS_AGREE_AT_ADMISSION: Duration = ms(5000);
 pub const CLOCKS_AGREE_IN_POOL: Duration = CLOCKS_AGREE_AT_VOTE.saturating_sub(TIME_BEHIND_MAX);
 pub const CLOCKS_AGREE_AT_VOTE: Duration = CLOCK_LEAP_MAX;
 /// So long after a link has come up, its peer has heard the same clocks, and no older sample of them is left here.
@@ -90,13 +90,13 @@ pub const CLOCK_SAMPLE_LIFETIME: Duration = ms(1000);
 pub const TIME_AHEAD_MAX: Duration = ms(1000);
 
 /// While block time is ahead of the clocks, it runs at this share of real time, and so far past the newest block.
-pub struct CreepPace {
+pub struct CreepRate {
     pub speed: f64,
     pub lead_max: Duration,
 }
-pub const CREEP_PROPOSED: CreepPace = CreepPace { speed: 0.5, lead_max: ms(250) };
+pub const CREEP_PROPOSED: CreepRate = CreepRate { speed: 0.5, lead_max: ms(250) };
 /// Voters allow more, so that one which has fallen behind the leader soon takes its proposals at once again.
-pub const CREEP_ALLOWED: CreepPace = CreepPace { speed: 0.75, lead_max: ms(1000) };
+pub const CREEP_ALLOWED: CreepRate = CreepRate { speed: 0.75, lead_max: ms(1000) };
 /// And this besides, for a proposal to follow its parent. A liar that adds it to every block falls behind real time.
 pub const TIME_STEP_MAX: Duration = Duration::from_micros(100);
 
@@ -112,48 +112,48 @@ pub const ATTENDANCE_SLACK: Duration = ms(50);
 pub const NEIGHBOUR_DISTANCE_MAX: Duration = ms(5);
 /// Where timers are usually late by some time, a ping and its pong wait for cores about this many times as long.
 pub const PING_STRAIN_WEIGHT: u32 = 6;
-/// How long a circle may go without a new piece before its relays draw on their reserve. It outlasts a neighbour's round trip, and
-/// grows while such pieces prove wasted.
+/// How long a relay group may go without a new shard before its relays draw on their reserve. It outlasts a neighbour's round trip, and
+/// grows while such shards prove wasted.
 pub const RESERVE_PATIENCE_MIN: Duration = ms(4);
 pub const RESERVE_PATIENCE_MAX: Duration = ms(120);
-/// How long an author deals flat after the circles have failed it. Each relapse lengthens that.
+/// How long an author disperses flat after the relay groups have failed it. Each relapse lengthens that.
 pub const FLAT_FIRST: Duration = ms(1000);
 /// A later failure is no relapse. Any pause of the author's own makes everybody ask, and must not keep a calm network flat.
 pub const FLAT_RELAPSE: Duration = ms(2000);
 pub const FLAT_MAX: Duration = ms(256_000);
-/// The last flat piece follows the first by the round trip to the farthest peer. That counts up to this, since a liar can seem far away.
+/// The last flat shard follows the first by the round trip to the farthest peer. That counts up to this, since a liar can seem far away.
 pub const FLAT_SPREAD_MAX: Duration = ms(400);
-/// A relay whose own line has no queue draws on its reserve by then in any case, so late relays cost no more.
+/// A relay whose own uplink has no queue draws on its reserve by then in any case, so late relays cost no more.
 pub const RESERVE_PATIENCE_IDLE: Duration = ms(16);
-/// How late a piece must be to count against its relays. Benching those whose lines are full would only fill the others'.
+/// How late a shard must be to count against its relays. Benching those whose uplinks are full would only fill the others'.
 pub const BLAME_PATIENCE: Duration = ms(120);
 /// A relay's record fades to about a third in this time, so that a pause of 200 ms gets nobody blamed.
 pub const BLAME_MEMORY: Duration = ms(400);
-/// How long a parcel may go without a new piece before more are asked for, once a later one is whole. A neighbour has
+/// How long a payload may go without a new shard before more are asked for, once a later one is whole. A neighbour has
 /// as long to answer.
-pub const PIECE_GRACE: Duration = ms(10);
+pub const SHARD_GRACE: Duration = ms(10);
 /// The same once a later one has begun to come, which shows that the leader runs. It outlasts a busy relay's pauses.
 pub const RELAY_PATIENCE: Duration = ms(40);
 /// The same while nothing later has come. It outlasts the pauses of a busy leader.
-pub const PIECE_PATIENCE: Duration = ms(90);
-/// How much longer the fetcher waits while pieces are expected, since they probably hold what it lacks.
-pub const PIECES_FIRST: Duration = ms(250);
-/// How long pieces are kept, for those who lack them and for a proposal that waits for its parent.
-pub const PIECE_LIFETIME: Duration = ms(1000);
-/// How long a relay that keeps pieces back is benched at first. Each relapse lengthens it, so liars cost ever less.
+pub const SHARD_PATIENCE: Duration = ms(90);
+/// How much longer the fetcher waits while shards are expected, since they probably hold what it lacks.
+pub const SHARDS_FIRST: Duration = ms(250);
+/// How long shards are kept, for those who lack them and for a proposal that waits for its parent.
+pub const SHARD_LIFETIME: Duration = ms(1000);
+/// How long a relay that keeps shards back is benched at first. Each relapse lengthens it, so liars cost ever less.
 pub const RELAY_BENCH_FIRST: Duration = ms(10_000);
 pub const RELAY_BENCH_MAX: Duration = ms(2_560_000);
 
 /// What each validator, and each relay, adds to the time between two proposals. Together they keep a proposal's fixed
-/// cost under a third of a core. On busy machines a quicker pace costs more in queueing than it saves in waiting
+/// cost under a third of a core. On busy machines a shorter interval costs more in queueing than it saves in waiting
 /// (journal/decisions/relays.md).
 pub const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(190);
 pub const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(90);
 /// The least mean time between two proposals under a light load. A block costs each validator about a millisecond
 /// however little it holds, and nobody notices a wait of half this (journal/decisions/a-floor-for-the-pace.md).
-pub const PACE_FLOOR: Duration = ms(14);
+pub const INTERVAL_FLOOR: Duration = ms(14);
 
-/// Timers are this late on machines with cores to spare, so that much does not slow the pace.
+/// Timers are this late on machines with cores to spare, so that much does not lengthen the interval.
 pub const STRAIN_IGNORED: Duration = ms(1);
 /// Where timers are usually late by some time, single pauses last this many times as long.
 pub const PAUSE_STRAIN_WEIGHT: u32 = 40;

@@ -6,22 +6,22 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use switchyard_types::{Fate, Step};
 
-/// Why bytes committed nothing. Pieces count as they travel, and batches as they are once unpacked.
+/// Why bytes committed nothing. Shards count as they travel, and batches as they are once unpacked.
 #[derive(Clone, Copy, Debug)]
 pub enum Waste {
     /// A submission was ordered although it had been committed already, so its client had sent a copy.
     Copied,
     /// A submission was ordered, and the ledger left it out for another reason.
     LeftOut,
-    /// A piece came when its parcel had been rebuilt or forgotten, or came twice.
-    SparePiece,
+    /// A shard came when its payload had been rebuilt or forgotten, or came twice.
+    SpareShard,
     /// A batch came from its origin when it was here already, or had been committed.
     Resent,
     /// The same, with a proposal.
     Recarried,
     /// The same, as an answer.
     Refetched,
-    /// A batch had to be asked for. The answer is of use, but whatever had come of its pieces was not.
+    /// A batch had to be asked for. The answer is of use, but whatever had come of its shards was not.
     Fetched,
     /// A batch found no room in its origin's share, or its sender was shut out.
     Refused,
@@ -36,7 +36,7 @@ impl Waste {
         match self {
             Self::Copied => "copied",
             Self::LeftOut => "left_out",
-            Self::SparePiece => "spare_piece",
+            Self::SpareShard => "spare_piece",
             Self::Resent => "resent",
             Self::Recarried => "recarried",
             Self::Refetched => "refetched",

@@ -10,7 +10,7 @@ mod frames;
 mod holds;
 mod offer;
 mod packing;
-mod parcel;
+mod payload;
 mod plan;
 mod shape;
 mod stencils;
@@ -20,15 +20,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use bundle::Bundle;
 use bytes::Bytes;
 pub use check::Unsound;
-pub use frames::{Frames, PieceFrame};
+pub use frames::{Frames, ShardFrame};
 pub use holds::{BatchKey, RecentHolds, Source};
 pub use offer::{Offer, handoffs_in};
-pub use parcel::*;
+pub use payload::*;
 pub use plan::*;
 pub use shape::{Shape, Tier};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 pub use switchyard_types::link::{Lane, WIRE_VERSION};
-use switchyard_types::*;
+use switchyard_types::{
+    Attestation, Batch, BatchId, BatchRef, Certificate, Digest, EpochNumber, Equivocation, Era, Generation,
+    Handoff, Header, Height, Mark, Proposal, ProposalId, Quorum, RecoveryId, Sequence, Signature, Statement,
+    Stretch, Time, Timestamp, ValidatorId, ValidatorSet, Vote, encode,
+};
 
 use self::packing::{pack_batch, unpack_batch};
 
@@ -102,13 +106,13 @@ pub enum Message {
         quorum: Quorum,
     },
     /// From its author or a relay.
-    Piece(Box<Piece>),
-    /// Asks for enough pieces to complete a parcel, beside those that are `held`.
+    Shard(Box<Shard>),
+    /// Asks for enough shards to complete a payload, beside those that are `held`.
     Lacking {
         label: Label,
         held: Vec<bool>,
     },
-    /// From a leader, or from an origin that deals its batches.
+    /// From a leader, or from an origin that disperses its batches.
     Plan(Box<Plan>),
     /// Answers a heartbeat's [`Ping`] at once.
     Pong {
@@ -134,7 +138,7 @@ pub enum Message {
         attestation: Attestation,
     },
     /// A piece of a client's question for the receiver, or of its answer. Only the gateways read it.
-    Errand(Vec<u8>),
+    ProxiedRequest(Vec<u8>),
     /// Stands for a `Batch` of each id. A receiver that lacks one answers with [`Request::Shown`].
     Shown(Vec<(BatchId, BatchNumber)>),
     /// The sender's own batch, which the receiver should pass on to the leader.
@@ -164,11 +168,11 @@ pub enum Message {
     Draining,
     /// Follows each heartbeat of an idle follower, which then needs fewer from other such followers. Since wire version 9.
     Resting,
-    /// Asks one who has sent a parcel's bare pieces for the covers that prove them. Since wire version 9.
+    /// Asks one who has sent a payload's bare shards for the covers that prove them. Since wire version 9.
     AskCovers(Label),
     /// Answers [`Request::Bundle`]. Since wire version 9.
     Bundle(Bundle),
-    /// Whether the sender is catching up, and wants no pieces meanwhile. A yes must be repeated, and a new link begins with no.
+    /// Whether the sender is catching up, and wants no shards meanwhile. A yes must be repeated, and a new link begins with no.
     /// Since wire version 9.
     OffStream(bool),
 }
@@ -350,9 +354,9 @@ pub struct Heartbeat {
     pub strain_us: u32,
     /// How long its synced writes have lately taken.
     pub sync_us: u32,
-    /// The serial of its newest parcel, by which the loss of the last one shows.
-    pub dealt: u64,
-    /// The relays that keep pieces from it. Since wire version 9, it names itself if the receiver should deal flat.
+    /// The serial of its newest payload, by which the loss of the last one shows.
+    pub dispersed: u64,
+    /// The relays that keep shards from it. Since wire version 9, it names itself if the receiver should disperse flat.
     pub blamed: ValidatorSet,
     /// All that the sender now reports.
     pub overdue: Vec<Overdue>,
@@ -437,11 +441,11 @@ impl Message {
             Self::Heartbeat(heartbeat) if !heartbeat.has_reports() => Lane::Signals,
             // It follows the batches that it names, so nobody asks for one that is on its way.
             Self::Shown(_) => Lane::Batches,
-            Self::Piece(_) => Lane::Pieces,
+            Self::Shard(_) => Lane::Shards,
             Self::Batch(..) | Self::Entrusted(..) => Lane::Batches,
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
-            Self::Errand(_) | Self::Waypoints { .. } | Self::Eras(_) => Lane::Bulk,
+            Self::ProxiedRequest(_) | Self::Waypoints { .. } | Self::Eras(_) => Lane::Bulk,
             Self::Ancestry { .. } | Self::Headers(_) | Self::Bundle(_) => Lane::Bulk,
             _ => Lane::Votes,
         }

@@ -47,7 +47,7 @@ fn assert_fits(committee: Committee, name: &str, message: &Message) {
 }
 
 #[test]
-fn the_largest_note_of_each_protocol_fits_a_frame_and_a_parcel() {
+fn the_largest_note_of_each_protocol_fits_a_frame_and_a_payload() {
     for committee in committees() {
         let (quorum, lock) = (committee.quorum(FaultModel::Byzantine), || vec![fullest_quorum(committee)]);
         for (name, message) in [
@@ -73,9 +73,16 @@ fn the_cores_largest_messages_fit_their_frames() {
             .for_each(|its| assert_fits(committee, "a stretch", its));
         assert_fits(committee, "a quorum", &Message::Quorum { epoch, quorum });
 
-        let circles = all.clone().map(|lone| Circle { relays: vec![lone], rest: Vec::new() }).collect();
-        let plan =
-            Plan { start: 0, epoch, number: 0, dealt: 0, round: SLOT.round, after: SLOT.sequence, circles };
+        let groups = all.clone().map(|lone| RelayGroup { relays: vec![lone], rest: Vec::new() }).collect();
+        let plan = Plan {
+            start: 0,
+            epoch,
+            number: 0,
+            dispersed: 0,
+            round: SLOT.round,
+            after: SLOT.sequence,
+            groups,
+        };
         assert_fits(committee, "a plan", &Message::Plan(Box::new(plan)));
 
         let overdue = Overdue { batch: fullest_proposal().batches[0], available: true };
@@ -114,18 +121,21 @@ fn retail_submission(number: u64) -> Submission {
 }
 
 #[test]
-fn a_dealt_submission_weighs_little_more_than_its_145_random_bytes() {
+fn a_dispersed_submission_weighs_little_more_than_its_145_random_bytes() {
     const SUBMISSIONS: u64 = 400;
     let (mut abridger, mut sums) = (Abridger::default(), [0; 3]);
     for turn in 0..200 {
         let submissions = (turn * SUBMISSIONS..).take(SUBMISSIONS as usize).map(retail_submission);
         let batch = Batch::of(&Vec::from_iter(submissions)).unwrap();
         let alone = Message::Batch(batch.clone(), BatchNumber(turn)).encode();
-        let dealt =
-            Parcel::Batch(batch.clone(), BatchNumber(turn)).contents(Time(10_000 * turn), &mut abridger);
-        let sizes = [batch.bytes().len(), alone.len(), dealt.len()];
+        let dispersed =
+            Payload::Batch(batch.clone(), BatchNumber(turn)).contents(Time(10_000 * turn), &mut abridger);
+        let sizes = [batch.bytes().len(), alone.len(), dispersed.len()];
         sums.iter_mut().zip(sizes).filter(|_| turn >= 100).for_each(|(sum, bytes)| *sum += bytes as u64);
     }
-    let [plain, alone, dealt] = sums.map(|sum| sum / (100 * SUBMISSIONS));
-    assert!(dealt <= 155, "{dealt} bytes, of {plain} unpacked and {alone} in a batch that travels alone");
+    let [plain, alone, dispersed] = sums.map(|sum| sum / (100 * SUBMISSIONS));
+    assert!(
+        dispersed <= 155,
+        "{dispersed} bytes, of {plain} unpacked and {alone} in a batch that travels alone"
+    );
 }

@@ -30,7 +30,7 @@ fn samples() -> Vec<Message> {
         Report { nonce, intact: true, position, your_mark: Some(mark), saved: None, version, protocols };
     let label = Label { author: signer, start: 27, epoch, plan: 30, serial: 26 };
     let (path, data) = (vec![[31; 16]], vec![25].into());
-    let circles = vec![Circle { relays: vec![signer], rest: vec![ValidatorId(24)] }];
+    let groups = vec![RelayGroup { relays: vec![signer], rest: vec![ValidatorId(24)] }];
     vec![
         Message::Vote { epoch, statement: statement(Claim::None), signature, mark },
         Message::Note { epoch, note, mark: Some(mark) },
@@ -57,7 +57,7 @@ fn samples() -> Vec<Message> {
         },
         Message::Sealed { nonce, height, era },
         Message::Stored(vec![16]),
-        Message::Errand(vec![16]),
+        Message::ProxiedRequest(vec![16]),
         Message::Entrusted(batch.clone(), BatchNumber::default()),
         Message::Fetched(batch.clone(), BatchNumber::default()),
         Message::Evidence(Box::new(Equivocation {
@@ -66,7 +66,7 @@ fn samples() -> Vec<Message> {
             second: Vote { statement: sealed, ..vote },
         })),
         Message::Quorum { epoch, quorum: quorum.clone() },
-        Message::Piece(Box::new(Piece {
+        Message::Shard(Box::new(Shard {
             label,
             size: 32,
             signature: Some(signature),
@@ -79,10 +79,10 @@ fn samples() -> Vec<Message> {
             start: 27,
             epoch,
             number: 30,
-            dealt: 26,
+            dispersed: 26,
             round,
             after: sequence,
-            circles,
+            groups,
         })),
         Message::Pong { nonce: 22 },
         Message::Manifest(vec![batch.id()]),
@@ -125,7 +125,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         echo: Some(Time(19)),
         strain_us: 34,
         sync_us: 35,
-        dealt: 26,
+        dispersed: 26,
         blamed: [ValidatorId(24)].into_iter().collect(),
         ping: Some(Ping { nonce: 22, group: 1, distances: vec![Some(23), None] }),
         overdue: vec![Overdue { batch: BatchRef { id: overdue, source: ValidatorId(24) }, available: true }],
@@ -155,7 +155,7 @@ fn samples_since_9() -> Vec<Message> {
         Message::Headers(vec![header]),
         Message::Draining,
         Message::Resting,
-        Message::Piece(Box::new(Piece {
+        Message::Shard(Box::new(Shard {
             label,
             size: 1 << 31 | 10,
             signature: None,
@@ -197,4 +197,68 @@ fn a_damaged_frame_is_refused_or_is_the_one_encoding_of_another_message() {
             }
         }
     }
+}
+
+/// Enough holds that the batch of their acceptances gives its keys slots, and that batch.
+fn holds_and_acceptances() -> [Batch; 2] {
+    let submission = |number: u8, operation| {
+        let transfer = Transfer { from: AccountId(1), to: AccountId(2), amount: 3, reference: "4".into() };
+        let (id, terms) =
+            (SubmissionId::new(Timestamp(5), &[number; 10]), Terms::of(Generation(Digest([6; 32]))));
+        let action = Action::Lines(vec![Line::new(operation, transfer)]);
+        let (key, signature) = (PublicKey([number % 3; 32]), Signature([7; 64]));
+        Submission { key, signature, content: Content { id, terms, name: None, action } }
+    };
+    let holds =
+        Vec::from_iter((0..100).map(|number| submission(number, Operation::Hold { until: Timestamp(8) })));
+    let accept = |(number, hold): (_, &Submission)| {
+        submission(number, Operation::Accept { hold: hold.content.record_ids()[0].unwrap(), held: 3 })
+    };
+    [Batch::of(&holds).unwrap(), Batch::of(&Vec::from_iter((100..200).zip(&holds).map(accept))).unwrap()]
+}
+
+fn cut(contents: Vec<u8>) -> (Shape, Vec<bytes::Bytes>) {
+    let label = Label { author: ValidatorId(5), start: 6, epoch: EpochNumber(7), plan: 8, serial: 9 };
+    let (key, shape) = (SecretKey::from_seed(&[10; 32]), Shape::new(contents.len(), true).unwrap());
+    (shape, Shard::cut_to(&Digest([11; 32]), &key, label, shape, contents))
+}
+
+/// The lines are a bundle's frame, and a payload's contents. Both are compressed, so only their reading is pinned.
+#[test]
+fn a_bundle_and_a_payload_that_cites_holds_stay_readable() {
+    let ([holds, acceptances], mut recent) = (holds_and_acceptances(), RecentHolds::default());
+    recent.add(Time(0), &holds, Source::Stream);
+    recent.note_commit(holds.id());
+    let payload = Payload::Batch(acceptances, BatchNumber(12));
+    let made = [
+        Message::Bundle(Bundle::of(std::slice::from_ref(&holds)).unwrap()).encode().to_vec(),
+        payload.contents_citing(Time(0), &mut Abridger::default(), &recent),
+    ];
+    let pinned =
+        Vec::from_iter(include_str!("wire-9-packed.hex").lines().map(|its| hex::decode(its).unwrap()));
+    assert_eq!(pinned.len(), 2, "the lines are now:\n{}", made.map(hex::encode).join("\n"));
+    let Message::Bundle(bundle) = Message::decode(&pinned[0]).unwrap() else { panic!("it is a bundle") };
+    assert_eq!(bundle.batches(), Some(vec![holds]));
+    let (shape, frames) = cut(pinned[1].clone());
+    let rebuild = |holds: &RecentHolds| {
+        Payload::rebuild(
+            shape,
+            |index| frames.get(index).map(|its| &its[..]),
+            (&mut ToldKeys::default(), holds),
+        )
+    };
+    assert!(matches!(rebuild(&RecentHolds::default()), Ok(Err(Unread::Lacks(_)))));
+    assert_eq!(rebuild(&recent).unwrap(), Ok(payload));
+}
+
+/// Each line has a payload's length, the number of its shards and covers, and the hash of their frames.
+#[test]
+fn payloads_with_tiers_are_cut_as_ever() {
+    let line = |length: usize| {
+        let (_, frames) = cut((0..length).map(|place| (place % 251) as u8).collect());
+        let hash = switchyard_crypto::HashDomain::new("frames").hash(&frames.concat());
+        format!("{length} {} {hash}\n", frames.len())
+    };
+    let lines = [1, 1_000, 5_000, 20_000, 60_000, 200_000].map(line).concat();
+    assert!(lines == include_str!("wire-9-parcels.txt"), "the lines are now:\n{lines}");
 }

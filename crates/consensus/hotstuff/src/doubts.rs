@@ -54,7 +54,7 @@ impl Replica {
             let peers = self.committee.validators().filter(|peer| *peer != self.me && is_unfit(*peer));
             Some(peers.collect::<ValidatorSet>()).filter(|unfit| unfit.len() <= rota::seats(self.committee))
         };
-        let is_unfit = |peer| host.standing(peer) == Standing::Unfit;
+        let is_unfit = |peer| host.conditions().fitness(peer) == Fitness::Unfit;
         those(&|peer| is_unfit(peer) || self.doubts.late.contains(peer))
             .or_else(|| those(&is_unfit))
             .unwrap_or_default()
@@ -92,7 +92,7 @@ impl Replica {
         let last = Round(self.round.0 - 1);
         let is_present = |peer: &ValidatorId| match last > self.highest().round {
             true => self.timeouts.has_left(*peer, last),
-            false => host.standing(*peer) != Standing::Unfit,
+            false => host.conditions().fitness(*peer) != Fitness::Unfit,
         };
         self.committee.validators().filter(is_present).count() > self.committee.quorum(FaultModel::Byzantine)
     }

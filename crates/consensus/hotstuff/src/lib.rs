@@ -72,7 +72,7 @@ mod timeouts;
 mod voting;
 
 pub use rota::Rota;
-use switchyard_protocol::{FaultModel, Protocol};
+use switchyard_protocol::{FaultModel, Protocol, backstop};
 
 pub const PROTOCOL: Protocol = Protocol {
     name: "hotstuff",
@@ -80,5 +80,5 @@ pub const PROTOCOL: Protocol = Protocol {
     votes: &[notes::VOTE],
     panel_votes: &[],
     steady_leader: false,
-    start: |start| Box::new(replica::Replica::new(start)),
+    start: |start| backstop::wrap(start, replica::Replica::new),
 };

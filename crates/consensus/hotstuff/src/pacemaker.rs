@@ -11,18 +11,18 @@ use crate::{rota, rules};
 
 /// Outlasts a disk's stall. Every liar's turn can cost this much more, so it is no larger.
 const ROUND_SLACK: Duration = Duration::from_millis(200);
-const PACE_ROUNDS: usize = 16;
-/// A longer round was an outage, not a pace.
-const PACE_MAX: Duration = Duration::from_secs(1);
+const TIMED_ROUNDS: usize = 16;
+/// A longer round was an outage, not a usual round.
+const ROUND_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// How long recent rounds took to reach a quorum.
 #[derive(Default)]
-pub struct Pace(VecDeque<Duration>);
+pub struct RoundTimes(VecDeque<Duration>);
 
-impl Pace {
+impl RoundTimes {
     pub fn record(&mut self, round: Duration) {
-        self.0.truncate(PACE_ROUNDS - 1);
-        self.0.push_front(round.min(PACE_MAX));
+        self.0.truncate(TIMED_ROUNDS - 1);
+        self.0.push_front(round.min(ROUND_TIME_MAX));
     }
 
     /// The lower quartile, which slow disks and full proposals raise but a few slow leaders cannot.
@@ -42,7 +42,7 @@ pub struct Wait {
 
 impl Replica {
     pub fn usual_round(&self, host: &dyn Host) -> Duration {
-        host.round_trip().max(self.pace.usual())
+        host.conditions().round_trip().max(self.round_times.usual())
     }
 
     pub fn watch(&mut self, now: Time, host: &dyn Host) {
@@ -122,7 +122,7 @@ impl Replica {
     /// The backstop's rule 3.
     fn leaves_holder_alone(&self, host: &dyn Host) -> bool {
         rota::holder_of(self.committee, self.highest().round, self.round).is_some()
-            && host.overdue().is_some()
+            && host.conditions().overdue().is_some()
     }
 
     /// Gives up every round before one of the backstop's turns.

@@ -4,7 +4,7 @@ use switchyard_protocol::*;
 
 use crate::doubts::{Doubts, Promptness};
 use crate::notes::{Body, Saved, Timeout, VOTE};
-use crate::pacemaker::{Pace, Wait};
+use crate::pacemaker::{RoundTimes, Wait};
 use crate::rota::Rota;
 use crate::timeouts::Timeouts;
 use crate::voting::Offer;
@@ -25,10 +25,9 @@ pub struct Replica {
     /// Each validator's newest offer. Whose turn it is may not be known until the parent arrives.
     pub offers: Vec<Option<Offer>>,
     pub timeouts: Timeouts,
-    pub pace: Pace,
+    pub round_times: RoundTimes,
     pub entered_since_certificate: u32,
     pub doubts: Doubts,
-    backstop: Backstop,
     pub change: Option<(Round, Reason)>,
     /// Whether it has given up a round with nothing to order since there was last something.
     pub has_skipped_idle: bool,
@@ -56,7 +55,6 @@ impl Replica {
     pub fn new(start: Start) -> Self {
         let schedule = Schedule::new(&start, &crate::PROTOCOL);
         let mut note = start.saved.clone().unwrap_or_else(|| Note::of(&Saved::default()));
-        let backstop = Backstop::new(&start, &mut note.votes);
         let Saved { voted } = note.read().expect("the checkpoint is this module's own");
         let lock = note.quorum_of(VOTE).map(Option::<&_>::cloned);
         let mut replica = Self {
@@ -72,10 +70,9 @@ impl Replica {
             current: CurrentRound::default(),
             offers: vec![None; start.committee.numbers()],
             timeouts: Timeouts::new(start.committee),
-            pace: Pace::default(),
+            round_times: RoundTimes::default(),
             entered_since_certificate: 0,
             doubts: Doubts::default(),
-            backstop,
             change: None,
             has_skipped_idle: false,
             resumed: false,
@@ -188,12 +185,9 @@ impl Replica {
     }
 }
 
-impl Module for Replica {
-    fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
+impl backstop::Steerable for Replica {
+    fn take(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         match event {
-            Event::Note(sender, note) if Backstop::owns(&note) => {
-                self.backstop.on_note(sender, note, host)?
-            }
             Event::Note(sender, note) => self.on_note(now, sender, &note, host)?,
             Event::Quorum(quorum) if quorum.statement.slot.kind == VOTE => self.on_quorum(now, quorum, host),
             Event::Certified(anchor) => {
@@ -207,24 +201,26 @@ impl Module for Replica {
                 self.on_timer(now, host);
             }
             Event::Suspect(leader, reason) if Some(leader) == self.current.leader => {
-                self.backstop.on_suspicion(leader, reason, &mut self.schedule.reputation, host);
                 self.on_suspicion(reason, host)
             }
             Event::Split(round) if round == self.round => self.give_up(Reason::Split, host),
             Event::Quorum(_) | Event::Suspect(..) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
         self.schedule.survey(now, host);
-        let reputation = &mut self.schedule.reputation;
-        if let Some(turn) = self.backstop.step(now, self.round, self.anchor.round, reputation, host) {
-            self.leave_all_before(turn, host);
-        }
+        Ok(())
+    }
+
+    fn leave_for_turn(&mut self, _now: Time, round: Round, host: &mut dyn Host) {
+        self.leave_all_before(round, host);
+    }
+
+    fn act(&mut self, now: Time, host: &mut dyn Host) {
         self.follow_timeouts(host);
         self.current.leader = self.rota_after(self.highest(), host).map(|rota| rota.leader(self.round));
         self.propose(now, host);
         self.vote(host);
         self.time_leader(now, host);
         self.watch(now, host);
-        Ok(())
     }
 
     fn status(&self) -> Status {
@@ -239,15 +235,19 @@ impl Module for Replica {
         }
     }
 
-    fn checkpoint(&self) -> Note {
+    fn checkpoint(&self, summons: &[Verified<Vote>]) -> Note {
         Note {
-            votes: self.backstop.summons().iter().chain(&self.timeout).cloned().collect(),
+            votes: summons.iter().chain(&self.timeout).cloned().collect(),
             quorums: self.lock.iter().cloned().collect(),
             ..Note::of(&Saved { voted: self.voted })
         }
     }
 
-    fn reputation(&self) -> Reputation {
-        self.schedule.reputation.clone()
+    fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    fn schedule_mut(&mut self) -> &mut Schedule {
+        &mut self.schedule
     }
 }

@@ -177,7 +177,7 @@ impl Replica {
             self.raise_lock(quorum);
         }
         if let Some(wait) = self.current.wait.filter(|_| backed.round == self.round) {
-            self.pace.record(now - wait.since);
+            self.round_times.record(now - wait.since);
         }
         self.enter(backed.round.next());
         if backed.round <= self.anchor.round {

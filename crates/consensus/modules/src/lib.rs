@@ -11,3 +11,8 @@ pub fn all() -> Vec<Protocol> {
         switchyard_raft::PROTOCOL,
     ]
 }
+
+/// The name and the fault model of each, as the ledger knows them.
+pub fn models() -> Vec<(&'static str, switchyard_types::FaultModel)> {
+    all().iter().map(|protocol| (protocol.name, protocol.model)).collect()
+}

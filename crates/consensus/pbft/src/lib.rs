@@ -20,8 +20,8 @@
 //!
 //! Rules 7 to 12 are the [`panel`]'s.
 //!
-//! 13. **Follow the heir.** A proposal's memo may name an *heir*, who is the view's leader from that proposal's child on.
-//!     Once one has been named, take only proposals that name one. An heir that stays names itself.
+//! 13. **Follow the transferee.** A proposal's memo may name a *transferee*, who is the view's leader from that proposal's child on.
+//!     Once one has been named, take only proposals that name one. A transferee that stays names itself.
 //!
 //! # Safety
 //!
@@ -41,9 +41,9 @@
 //! The view, tip and lock are in the checkpoint, so a restart changes none of this. Rule 4 is for liveness:
 //! whoever leaves a view holds the complaints that make everyone else leave it too.
 //!
-//! No argument asks who proposed anything, so rule 13 changes none. Nor does it help liars to keep the lead: an heir
+//! No argument asks who proposed anything, so rule 13 changes none. Nor does it help liars to keep the lead: a transferee
 //! inherits its predecessor's deadlines, and a view that fails counts against its first leader too. It does not count
-//! against an heir that has only just been named, but against its [`Surety`](switchyard_protocol::Surety).
+//! against a transferee that has only just been named, but against its [`Surety`](switchyard_protocol::Surety).
 //!
 //! # Liveness
 //!
@@ -90,7 +90,7 @@ mod rules;
 mod succession;
 mod view_change;
 
-use switchyard_protocol::{FaultModel, Protocol};
+use switchyard_protocol::{FaultModel, Protocol, backstop};
 
 pub const PROTOCOL: Protocol = Protocol {
     name: "pbft",
@@ -98,5 +98,5 @@ pub const PROTOCOL: Protocol = Protocol {
     votes: &[notes::PREPARE],
     panel_votes: &[],
     steady_leader: true,
-    start: |start| Box::new(replica::Replica::new(start, &PROTOCOL)),
+    start: |start| backstop::wrap(start, |start| replica::Replica::new(start, &PROTOCOL)),
 };

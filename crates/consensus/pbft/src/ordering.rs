@@ -60,8 +60,8 @@ impl Replica {
     ) -> Result<(), Misbehaviour> {
         let [proposal] = &note.proposals[..] else { return Err(Misbehaviour::Malformed) };
         let seating = self.seating_in(&proposal.memo);
-        let names_heir = seating.is_some_and(|its| its.heir.is_some());
-        let may_lead = names_heir || sender == self.leader_of(proposal.round);
+        let names_transferee = seating.is_some_and(|its| its.transferee.is_some());
+        let may_lead = names_transferee || sender == self.leader_of(proposal.round);
         require(may_lead && sender == proposal.proposer, "only a view's leader proposes in it")?;
         require(seating.is_some(), "a memo names panels of validators")?;
         if let Some(lock) = note.quorum_of(PREPARE)? {
@@ -89,7 +89,7 @@ impl Replica {
             self.cast_prepare(again, None, host);
         }
         while let Some(tip) = self.tip {
-            self.follow_heir(now, tip, host);
+            self.follow_transferee(now, tip, host);
             self.offers.retain(|sequence, _| *sequence > tip.sequence);
             self.accept_offers(tip, host);
             let Some((next, panel)) = self.next_offered(tip, host).or_else(|| self.next_locked(tip, host))
@@ -118,7 +118,7 @@ impl Replica {
                 }
                 host.accept(offer.clone());
             }
-            if self.heir_in(offer).is_some_and(|heir| heir != offer.proposer) {
+            if self.transferee_in(offer).is_some_and(|transferee| transferee != offer.proposer) {
                 return;
             }
             parent = Place::of(offer);
@@ -132,7 +132,7 @@ impl Replica {
         let child = self.offers.get(&tip.sequence.next())?;
         let is_fit = rules::may_prepare(self.view, self.leader(), tip, child)
             && host.is_ready_and_timely(child.id())
-            && (self.succession.heir().is_none() || self.heir_in(child).is_some());
+            && (self.succession.transferee().is_none() || self.transferee_in(child).is_some());
         is_fit.then(|| Some((Place::of(child), self.panel_for(tip, child, host)?)))?
     }
 

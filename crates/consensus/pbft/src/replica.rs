@@ -39,7 +39,6 @@ pub struct Replica {
     pub rota: Rota,
     /// In this view.
     pub claims_sent: u64,
-    pub backstop: Backstop,
     pub change: Option<(Round, Reason)>,
 
     /// The leader's first proposal for each sequence beyond the tip.
@@ -90,8 +89,7 @@ impl Replica {
     pub fn new(start: Start, protocol: &Protocol) -> Self {
         let schedule = Schedule::new(&start, protocol);
         let fresh = Saved { view: Round(0), tip: Some(Place::of_lock(None, start.origin)), wished: Round(0) };
-        let mut note = start.saved.clone().unwrap_or_else(|| Note::of(&fresh));
-        let backstop = Backstop::new(&start, &mut note.votes);
+        let note = start.saved.clone().unwrap_or_else(|| Note::of(&fresh));
         let saved: Saved = note.read().expect("the checkpoint is this module's own");
         let lock = note.quorum_of(PREPARE).unwrap_or_default().cloned();
         // Releases up to 0.4.0 saved a shorter summons, for which peers would convict this validator.
@@ -112,7 +110,6 @@ impl Replica {
             entered: vec![Round(0); start.committee.numbers()],
             rota: Rota::new(start.me, start.committee),
             claims_sent: 0,
-            backstop,
             change: None,
             offers: BTreeMap::new(),
             backlog: Backlog::default(),
@@ -151,7 +148,7 @@ impl Replica {
     }
 
     pub fn leader(&self) -> ValidatorId {
-        self.succession.heir().unwrap_or_else(|| self.leader_of(self.view))
+        self.succession.transferee().unwrap_or_else(|| self.leader_of(self.view))
     }
 
     pub fn locked(&self) -> Place {
@@ -165,9 +162,6 @@ impl Replica {
         note: Note,
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
-        if Backstop::owns(&note) {
-            return self.backstop.on_note(sender, note, host);
-        }
         match note.read()? {
             Body::PrePrepare => self.on_pre_prepare(now, sender, &note, host),
             Body::Complaint { of } => self.on_complaint(now, sender, of, &note, host),
@@ -228,7 +222,7 @@ impl Replica {
                 self.send_view_change(host);
             }
             // A leader that has made way still answers for its own proposals.
-            Some(tip) if self.leader() == self.me || self.succession.heir().is_some() => {
+            Some(tip) if self.leader() == self.me || self.succession.transferee().is_some() => {
                 self.resend_lead(tip, host)
             }
             Some(_) => {}
@@ -237,8 +231,8 @@ impl Replica {
 
     fn watch(&mut self, now: Time, host: &mut dyn Host) {
         // Under load a quorum may be fetching what it has missed, and a new view would only have it start again.
-        let patience =
-            (STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip()) * if host.is_loaded() { 2 } else { 1 };
+        let patience = (STALL_SLACK + STALL_ROUND_TRIPS * host.conditions().round_trip())
+            * if host.conditions().is_loaded() { 2 } else { 1 };
         let timeout = backed_off(patience, self.failures);
         let is_certified = |tip: Place| tip.round == self.view && tip.sequence <= self.anchor.sequence;
         // An offer counts although it has no vote: it may be too old to get one, and block all after it.
@@ -250,8 +244,8 @@ impl Replica {
     }
 }
 
-impl Module for Replica {
-    fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
+impl backstop::Steerable for Replica {
+    fn take(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, note, host)?,
             Event::Quorum(quorum) if quorum.statement.slot.kind == PREPARE => {
@@ -261,19 +255,20 @@ impl Module for Replica {
             Event::Certified(anchor) => self.on_certified(now, anchor),
             Event::Ready(ready) if ready.round == self.view => self.backlog.add(now, &ready),
             Event::Timer => self.on_timer(now, host),
-            Event::Suspect(leader, reason) if leader == self.leader() => {
-                self.backstop.on_suspicion(leader, reason, &mut self.schedule.reputation, host);
-                self.complain(now, reason, host)
-            }
+            Event::Suspect(leader, reason) if leader == self.leader() => self.complain(now, reason, host),
             Event::Split(view) if view == self.view => self.complain(now, Reason::Split, host),
             Event::Quorum(_) | Event::Suspect(..) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
         self.call_roll(now, host);
         self.heed_complaints(now, host);
-        let reputation = &mut self.schedule.reputation;
-        if let Some(view) = self.backstop.step(now, self.view, self.anchor.round, reputation, host) {
-            self.leave_for(now, view, Vec::new(), host);
-        }
+        Ok(())
+    }
+
+    fn leave_for_turn(&mut self, now: Time, round: Round, host: &mut dyn Host) {
+        self.leave_for(now, round, Vec::new(), host);
+    }
+
+    fn act(&mut self, now: Time, host: &mut dyn Host) {
         self.commit_checked(host);
         self.prepare(now, host);
         if self.leader() == self.me {
@@ -282,12 +277,11 @@ impl Module for Replica {
             self.propose(now, host);
         }
         self.watch_panel(now, host);
-        self.watch_heirs(now, host);
+        self.watch_transferees(now, host);
         if self.schedule.wants_better_than(now, Some(self.leader()), self.narrow.panel, host) {
             self.complain(now, Reason::Misplaced, host);
         }
         self.watch(now, host);
-        Ok(())
     }
 
     fn status(&self) -> Status {
@@ -301,15 +295,19 @@ impl Module for Replica {
         Status { leader: Some(self.leader()), round: self.view, timer, lock, panel, change }
     }
 
-    fn checkpoint(&self) -> Note {
+    fn checkpoint(&self, summons: &[Verified<Vote>]) -> Note {
         Note {
-            votes: [&self.summons, self.backstop.summons()].concat(),
+            votes: [&self.summons, summons].concat(),
             quorums: self.lock.iter().cloned().collect(),
             ..Note::of(&Saved { view: self.view, tip: self.tip, wished: self.wished })
         }
     }
 
-    fn reputation(&self) -> Reputation {
-        self.schedule.reputation.clone()
+    fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    fn schedule_mut(&mut self) -> &mut Schedule {
+        &mut self.schedule
     }
 }

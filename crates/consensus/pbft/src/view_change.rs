@@ -75,7 +75,10 @@ impl ViewChange {
 
 impl Replica {
     pub fn complain(&mut self, now: Time, reason: Reason, host: &mut dyn Host) {
-        if matches!(reason, Reason::Stalled | Reason::PanelStalled) && self.tip.is_some() && host.trails() {
+        if matches!(reason, Reason::Stalled | Reason::PanelStalled)
+            && self.tip.is_some()
+            && host.conditions().trails()
+        {
             return;
         }
         let blames_panel = reason == Reason::Late && self.is_late_by_panel(now, host);
@@ -85,7 +88,7 @@ impl Replica {
             self.review_stall(now, host);
         }
         self.complained[grievance as usize] = Some((now, reason));
-        let is_left_alone = self.holder_of(self.view).is_some() && host.overdue().is_some();
+        let is_left_alone = self.holder_of(self.view).is_some() && host.conditions().overdue().is_some();
         let is_quiet = now < self.next_wish || (grievance == Grievance::Misplaced && now < self.quiet_until);
         if is_left_alone || is_quiet {
             return;
@@ -119,7 +122,7 @@ impl Replica {
     fn gap(&self, host: &dyn Host) -> Duration {
         match self.committee.size().saturating_sub(GAPLESS_VALIDATORS) as u32 {
             0 => Duration::ZERO,
-            crowd => (GAP_PER_VALIDATOR * crowd).max(host.round_trip()).min(RESEND_INTERVAL_MAX),
+            crowd => (GAP_PER_VALIDATOR * crowd).max(host.conditions().round_trip()).min(RESEND_INTERVAL_MAX),
         }
     }
 
@@ -173,7 +176,7 @@ impl Replica {
             && self.tip.is_none()
             && self.is_absent(self.leader())
             && self.complaints.has_quorum_asked(self.view);
-        let due = || now + ROLL_CALL_SLACK + host.round_trip() + self.gap(host);
+        let due = || now + ROLL_CALL_SLACK + host.conditions().round_trip() + self.gap(host);
         self.roll_call_at = is_missed.then(|| self.roll_call_at.unwrap_or_else(due));
         if self.roll_call_at.take_if(|due| *due <= now).is_some() {
             self.may_call_roll = false;
@@ -211,7 +214,7 @@ impl Replica {
         let is_quorum =
             self.complaints.count_of(now, self.view) >= self.committee.quorum(FaultModel::Byzantine);
         self.divided_since = is_quorum.then(|| self.divided_since.unwrap_or(now));
-        let is_divided = self.divided_since.is_some_and(|since| now - since > host.round_trip());
+        let is_divided = self.divided_since.is_some_and(|since| now - since > host.conditions().round_trip());
         // Complaints of a panel or an earlier view must not top up a few of this leader, or it would go for their fault.
         // But a quorum that stays divided between leader and panel must not wait for the backstop.
         let keeps_leader = |view| self.has_panels && self.leader_of(view) == self.leader();
@@ -226,7 +229,7 @@ impl Replica {
         // then lead on to another view, and start the claims again.
         self.has_unheeded_complaints = self.committee.size() >= PATIENT_VALIDATORS_MIN
             && self.committee.size() - self.complaints.stopping_by(now, self.view, view) >= summons.len()
-            && now < *self.leave_by.get_or_insert(now + host.round_trip() / 2);
+            && now < *self.leave_by.get_or_insert(now + host.conditions().round_trip() / 2);
         if !self.has_unheeded_complaints {
             self.leave_for(now, view, summons, host);
         }
@@ -237,7 +240,9 @@ impl Replica {
     fn second(&mut self, now: Time, keeps_leader: bool, host: &mut dyn Host) {
         let blames_panel = keeps_leader && self.narrow.seated.is_some();
         let reason = if blames_panel { Reason::PanelStalled } else { Reason::Absent };
-        if (blames_panel || host.is_silent(self.leader())) && !self.complains_of(now, Grievance::of(reason)) {
+        if (blames_panel || host.conditions().is_silent(self.leader()))
+            && !self.complains_of(now, Grievance::of(reason))
+        {
             self.complain(now, reason, host);
         }
     }
@@ -264,7 +269,7 @@ impl Replica {
         let choice = has_a_say.then(|| self.preferred_views(now, Grievance::LeaderFailed, host)[0]);
         self.review_stall(now, host);
         self.enter(now, view);
-        if host.is_loaded() {
+        if host.conditions().is_loaded() {
             self.chair.stay_wide(now);
         }
         (self.summons, self.next_leave) = (summons, now + self.gap(host));
@@ -289,7 +294,7 @@ impl Replica {
         let reason = own.map_or(Reason::Followed, |(_, reason)| *reason);
         self.change = Some((view, if is_turn { Reason::Overdue } else { reason }));
         if is_turn || self.complains_of(now, Grievance::LeaderFailed) {
-            // A liar must not escape by naming an heir at the last moment.
+            // A liar must not escape by naming a transferee at the last moment.
             let answering = self.succession.surety.answering_for(now, leader);
             for failed in ValidatorSet::from_iter([answering, self.leader_of(self.view)]).iter() {
                 self.schedule.reputation.leader_failed(now, failed);

@@ -1,4 +1,4 @@
-//! The backstop: what a Byzantine module does once work is long [overdue](Host::overdue). Ranks, benches, panels and short
+//! The backstop: what a Byzantine module does once work is long [overdue](Conditions::overdue). Ranks, benches, panels and short
 //! timeouts only make a network quicker. The promise of progress rests on these rules alone.
 //!
 //! Every millionth round opens a *turn*, whose *holder* follows from the turn's number and from nothing else. A
@@ -45,10 +45,13 @@
 //! liars move the rotation once, and never step by step past the honest holders. Whoever enters a turn remembers it
 //! in place of T, and the argument starts again from there.
 
+mod wrapper;
+
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::wrapper::{Steerable, wrap};
 use crate::*;
 
 /// The kind of a demand. A module's own kinds are lower.
@@ -88,7 +91,7 @@ pub(crate) struct Rotation {
     failures: u32,
 }
 
-pub struct Backstop {
+struct Backstop {
     me: ValidatorId,
     committee: Committee,
     origin: ProposalId,
@@ -146,15 +149,16 @@ fn demanded(demand: &Vote) -> u64 {
 }
 
 impl Backstop {
-    /// Takes its summons out of the `saved` votes of a checkpoint.
-    pub fn new(start: &Start, saved: &mut Vec<Verified<Vote>>) -> Self {
+    /// Takes its summons out of the saved checkpoint.
+    fn new(start: &mut Start) -> Self {
+        let is_demand = |vote: &mut Verified<Vote>| vote.statement.slot.kind == DEMAND;
         Self {
             me: start.me,
             committee: start.committee,
             origin: start.origin,
             demands: vec![None; start.committee.numbers()],
             entered: vec![0; start.committee.numbers()],
-            summons: saved.extract_if(.., |vote| vote.statement.slot.kind == DEMAND).collect(),
+            summons: start.saved.iter_mut().flat_map(|saved| saved.votes.extract_if(.., is_demand)).collect(),
             resend_summons_at: start.now,
             answered: ValidatorSet::default(),
             is_outrun: false,
@@ -163,22 +167,12 @@ impl Backstop {
         }
     }
 
-    /// It belongs in the module's checkpoint.
-    pub fn summons(&self) -> &[Verified<Vote>] {
-        &self.summons
-    }
-
     /// Whether `note` is for [`Self::on_note`].
-    pub fn owns(note: &Note) -> bool {
+    fn owns(note: &Note) -> bool {
         note.body.first() == Some(&TAG)
     }
 
-    pub fn on_note(
-        &mut self,
-        sender: ValidatorId,
-        note: Note,
-        host: &mut dyn Host,
-    ) -> Result<(), Misbehaviour> {
+    fn on_note(&mut self, sender: ValidatorId, note: Note, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         let Body { entered, purpose, .. } = note.read()?;
         let turn = note.votes.first().map_or(0, |first| demanded(first));
         require(note.votes.iter().all(|vote| vote.statement == self.demand(turn)), "demands name one turn")?;
@@ -204,7 +198,7 @@ impl Backstop {
     }
 
     /// For a leader that the core suspects.
-    pub fn on_suspicion(
+    fn on_suspicion(
         &self,
         leader: ValidatorId,
         reason: Reason,
@@ -213,13 +207,16 @@ impl Backstop {
     ) {
         let rotation = &mut reputation.rotation;
         let is_holder = holder_of(self.committee, opening(rotation.turn), 1) == Some(leader);
-        if is_holder && matches!(reason, Reason::Absent | Reason::Convicted) && host.overdue().is_some() {
+        if is_holder
+            && matches!(reason, Reason::Absent | Reason::Convicted)
+            && host.conditions().overdue().is_some()
+        {
             rotation.began = None;
         }
     }
 
-    /// Call it on every event, with the module's round and its anchor's. Returns the round that the module must go to.
-    pub fn step(
+    /// It runs on every event, with the module's round and its anchor's. Returns the round that the module must go to.
+    fn step(
         &mut self,
         now: Time,
         round: Round,
@@ -228,7 +225,7 @@ impl Backstop {
         host: &mut dyn Host,
     ) -> Option<Round> {
         self.enter(now, turn_of(round), reputation, host);
-        match host.overdue() {
+        match host.conditions().overdue() {
             Some(wait) => self.make_demand(now, wait, reputation.rotation, host),
             None => (reputation.rotation.failures, self.wish) = (0, None),
         }
@@ -274,7 +271,8 @@ impl Backstop {
             }
         }
         if self.awaited.is_none() && std::mem::take(&mut self.is_outrun) {
-            self.awaited = entered.iter().max().map(|&furthest| (furthest, now + host.round_trip()));
+            self.awaited =
+                entered.iter().max().map(|&furthest| (furthest, now + host.conditions().round_trip()));
         }
     }
 
@@ -326,7 +324,7 @@ impl Backstop {
         (self.entered[self.me.index()], self.answered) = (turn, ValidatorSet::default());
         host.send(Recipient::Others, self.note(Vec::new()), Release::WhenDurable);
         // Most will have said by then that they need no summons.
-        self.resend_summons_at = now + host.round_trip();
+        self.resend_summons_at = now + host.conditions().round_trip();
         // An epoch's end can leave validators one turn apart, and that must give no holder a second wait.
         if ![turn, turn + 1].contains(&reputation.rotation.turn) {
             let failures = reputation.rotation.failures + 1;
@@ -352,7 +350,7 @@ impl Backstop {
 
 /// Sends a leader's proposal. While work is overdue it also goes to each validator by itself, past any relay.
 pub fn send_proposal(committee: Committee, me: ValidatorId, note: Note, host: &mut dyn Host) {
-    let direct = host.overdue().map(|_| note.clone());
+    let direct = host.conditions().overdue().map(|_| note.clone());
     host.send(Recipient::Others, note, Release::Now);
     if let Some(note) = direct {
         for peer in committee.validators().filter(|peer| *peer != me) {

@@ -10,15 +10,14 @@
 //! lost, repeated or reordered, so a module repeats those that matter.
 
 pub mod backstop;
+mod conditions;
 mod probation;
 mod schedule;
 mod surety;
 mod toolkit;
 
-use std::time::Duration;
-
-pub use backstop::Backstop;
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use conditions::{Conditions, Distance, Fitness};
 pub use probation::Probation;
 pub use schedule::*;
 pub use surety::Surety;
@@ -133,7 +132,7 @@ pub enum Reason {
     #[error("the leader seated a panel too soon after one had stalled")]
     HastyPanel,
     #[error("the lead was passed on too often")]
-    HastyHeir,
+    HastyTransferee,
     #[error("another leader would make clients wait less")]
     Misplaced,
     #[error("batches had long been uncertified, so the backstop gave the next validator its turn")]
@@ -154,7 +153,7 @@ impl Reason {
             Self::Split => "split",
             Self::PanelStalled => "panel_stalled",
             Self::HastyPanel => "hasty_panel",
-            Self::HastyHeir => "hasty_heir",
+            Self::HastyTransferee => "hasty_heir",
             Self::Misplaced => "misplaced",
             Self::Overdue => "overdue",
             Self::Followed => "followed",
@@ -207,22 +206,6 @@ pub enum Release {
     Now,
 }
 
-/// What this validator has seen of another. Ordered from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
-    Fit,
-    /// It has missed a heartbeat, answers sluggishly, or lately seemed to withhold batches. An honest validator may
-    /// do any of those, so this only makes it a worse choice to lead.
-    Doubtful,
-    /// It says that its machine is much slower than the others. It should not lead, but it keeps its seat on a panel
-    /// for as long as its votes come sooner than a spare's.
-    Slow,
-    /// It is so far behind the others that its votes come too late for any panel.
-    Trailing,
-    /// Unreachable, silent, not seen voting, or lately caught lying or neglecting work.
-    Unfit,
-}
-
 /// A proposal that the core holds.
 #[derive(Clone, Copy, Debug)]
 pub struct Held<'a> {
@@ -250,7 +233,7 @@ pub trait Host {
 
     fn send(&mut self, to: Recipient, note: Note, release: Release);
 
-    /// Whether there is work for a child of `parent`, and the pace and the pipeline allow one now.
+    /// Whether there is work for a child of `parent`, and the proposal interval and the pipeline allow one now.
     fn is_due(&self, parent: ProposalId) -> bool;
 
     /// Builds a child of `parent`, empty if there is no work or a follower may have no room, and
@@ -274,50 +257,7 @@ pub trait Host {
     /// An accepted proposal, or an ancestor of one, that is beyond the anchor.
     fn held(&self, proposal: ProposalId) -> Option<Held<'_>>;
 
-    fn standing(&self, validator: ValidatorId) -> Standing;
-
-    /// Whether its link is down or its heartbeat is late. One lost packet can do that, so it only bears others out.
-    fn is_silent(&self, validator: ValidatorId) -> bool;
-
-    /// Whether it has announced a planned stop, or its link has closed. What it then fails to do is no sign of a lie.
-    fn is_leaving(&self, _validator: ValidatorId) -> bool {
-        false
-    }
-
-    /// The round trip between two validators without queueing: the longer of what its two ends say that they have
-    /// measured. A liar can lengthen its own, and shorten only those to other liars. It outlasts a validator's death.
-    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance>;
-
-    /// The measured round trip within which a quorum answers this validator, queueing included.
-    fn round_trip(&self) -> Duration;
-
-    /// Present while work that any honest leader could order has long been uncertified. No proposal, round or epoch
-    /// hides such work. It is how long an honest leader may need to take over and certify it: see [`backstop`].
-    fn overdue(&self) -> Option<Duration>;
-
-    /// Whether the network is offered more than it commits. Whoever has a task is late then, as anybody else would be.
-    fn is_congested(&self) -> bool {
-        false
-    }
-
-    /// Whether the load is so heavy that a change of view would leave a backlog.
-    fn is_loaded(&self) -> bool {
-        false
-    }
-
-    /// Whether an honest validator has committed more than this one, or this one hears no majority. What looks like a stall may
-    /// then be this one's own. It is false without a [load](Self::is_loaded), since a needless change of view then costs little.
-    fn trails(&self) -> bool {
-        false
-    }
-}
-
-/// A round trip between two validators.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Distance {
-    pub now: Duration,
-    /// The least that it has been, which follows a longer one only very slowly.
-    pub least: Duration,
+    fn conditions(&self) -> &dyn Conditions;
 }
 
 /// A note that no honest validator sends.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use crate::{Time, ValidatorId};
 
-/// It outlasts the deadlines that an heir inherits.
+/// It outlasts the deadlines that a transferee inherits.
 const TERM: Duration = Duration::from_secs(2);
 
-/// A leader answers for the first moments of the heir whom it has chosen. Otherwise a liar could have any honest
+/// A leader answers for the first moments of the transferee whom it has chosen. Otherwise a liar could have any honest
 /// validator blamed, by naming it too late or to too few.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Surety(Option<(ValidatorId, Time)>);

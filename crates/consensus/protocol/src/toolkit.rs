@@ -104,5 +104,5 @@ pub const RESEND_INTERVAL_MAX: Duration = Duration::from_secs(1);
 
 /// How long to wait for a note to take effect before sending it again.
 pub fn resend_interval(host: &dyn Host) -> Duration {
-    (Duration::from_millis(100) + 2 * host.round_trip()).min(RESEND_INTERVAL_MAX)
+    (Duration::from_millis(100) + 2 * host.conditions().round_trip()).min(RESEND_INTERVAL_MAX)
 }

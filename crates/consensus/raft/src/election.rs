@@ -48,7 +48,7 @@ impl Server {
 
     /// Long enough for a candidate to pass its pre-vote and be heard asking for votes.
     fn turn(&self, host: &dyn Host) -> Duration {
-        backed_off(TURN_SLACK + host.round_trip() * 3 / 2, self.failures)
+        backed_off(TURN_SLACK + host.conditions().round_trip() * 3 / 2, self.failures)
     }
 
     /// The best validator stands at once, the next a turn later, then two more, then four, and so on.
@@ -140,7 +140,8 @@ impl Server {
     fn would_back(&self, now: Time, candidate: ValidatorId, host: &dyn Host) -> bool {
         // Of two candidates that hear each other, only one gets the other's pre-vote.
         let is_rival = matches!(self.role, Role::Candidate(_)) && self.me < candidate;
-        let is_fit = host.standing(candidate) != Standing::Unfit || self.failures >= PICKY_ELECTIONS;
+        let is_fit =
+            host.conditions().fitness(candidate) != Fitness::Unfit || self.failures >= PICKY_ELECTIONS;
         !self.trusts_leader(now) && !is_rival && is_fit
     }
 

@@ -119,9 +119,11 @@ impl Server {
 
     /// A leader that is leaving spares the others the wait for its absence, if they are a majority without it.
     fn make_way(&mut self, now: Time, host: &mut dyn Host) {
-        let stays = |its: &ValidatorId| !host.is_leaving(*its) && host.standing(*its) != Standing::Unfit;
+        let stays = |its: &ValidatorId| {
+            !host.conditions().is_leaving(*its) && host.conditions().fitness(*its) != Fitness::Unfit
+        };
         if matches!(self.role, Role::Leader { .. })
-            && host.is_leaving(self.me)
+            && host.conditions().is_leaving(self.me)
             && rules::is_elected(self.committee, self.committee.validators().filter(stays).collect())
         {
             self.step_down(now, Reason::Absent, host);
@@ -201,7 +203,8 @@ impl Server {
         if self.state.log == self.anchor || self.state.leader.is_none() {
             self.wait = None;
         } else if self.wait.is_none() {
-            let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);
+            let timeout =
+                backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.conditions().round_trip(), self.failures);
             self.wait = Some(Wait { resend_at: now + resend_interval(host), stalled_at: now + timeout });
         }
     }

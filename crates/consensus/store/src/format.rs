@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_packing::{WORTHWHILE_BYTES_MIN, pack, unpack};
-use switchyard_types::*;
+use switchyard_types::{
+    BatchId, Certificate, Checkpoint, EpochNumber, Equivocation, Execution, Height, Proposal, ProposalId,
+    Sequence, Timestamp, Tip,
+};
 
 use crate::bodies::Body;
 use crate::frame::Span;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use switchyard_types::*;
+use switchyard_types::{Batch, BatchRef, BatchStart, Digest, Fate, Release, Step};
 
 use crate::frame::Place;
 
@@ -59,6 +59,8 @@ impl Fresh {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{Proposal, ProposalContent, ProposalId, Round, Sequence, Timestamp, ValidatorId};
+
     use super::*;
 
     fn step(time_ms: u64, batches: Vec<Batch>) -> Step {

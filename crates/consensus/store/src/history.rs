@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{
+    Batch, BatchId, Certificate, Commit, Digest, Finality, Handoffs, Header, Height, Proposal, ProposalId,
+    Step, Stretch, Timestamp,
+};
 
 use crate::cursor::Cursor;
 use crate::format::*;

@@ -3,7 +3,9 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Batch, Checkpoint, Commit, Epoch, EpochNumber, Execution, NetworkId, Proposal, Record, Step, Tip, encode,
+};
 
 use crate::bodies::{self, Body};
 use crate::format::*;

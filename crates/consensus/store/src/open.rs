@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use switchyard_types::*;
+use switchyard_types::{Batch, Genesis, Mark, NetworkId, Proposal, Recovered, ValidatorId};
 
 use crate::format::*;
 use crate::frame::{Place, Span, Witness};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{Anchor, Certificate, Epoch, Header, NetworkId, Step, Tip};
 
 use crate::format::*;
 use crate::frame::{Place, Span, Witness};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use switchyard_types::*;
+use switchyard_types::{Batch, BatchId, Commit, Execution, NetworkId, Step};
 
 use crate::bodies::{Body, PACK_BYTES_MAX};
 use crate::format::*;

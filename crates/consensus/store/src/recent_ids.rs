@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
-use switchyard_types::*;
+use switchyard_types::{Height, SubmissionId, Timestamp};
 
 use crate::cursor::Cursor;
 use crate::format::Reach;

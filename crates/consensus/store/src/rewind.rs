@@ -1,6 +1,6 @@
 //! Takes back the empty proposals at the end of a log. What is left is like a backup, so any release reads it.
 
-use switchyard_types::*;
+use switchyard_types::{Header, Height, Tip};
 
 use crate::format::*;
 use crate::frame::Place;

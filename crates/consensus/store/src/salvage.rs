@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use switchyard_types::*;
+use switchyard_types::{Height, Timestamp};
 
 use crate::format::*;
 use crate::frame::{FRAME_HEADER_BYTES, Frame, Place, Span};
@@ -108,7 +108,7 @@ impl Reader {
                     continue;
                 }
                 if commit.start() > reach.point {
-                    index.push(self.stand_in(&commit, entry)?);
+                    index.push(self.failover(&commit, entry)?);
                 }
                 reach = entry.reach;
                 index.push(entry);
@@ -120,7 +120,7 @@ impl Reader {
 
     /// The entry for the lost commits before `next`. It fails every read, and no search passes over it. If their
     /// height cannot be told then `next` is damaged too, and the entry stands for that as well.
-    fn stand_in(&mut self, next: &StoredCommit, entry: IndexEntry) -> Result<IndexEntry, StoreError> {
+    fn failover(&mut self, next: &StoredCommit, entry: IndexEntry) -> Result<IndexEntry, StoreError> {
         let blocks = next.steps.iter().map(|step| Ok(self.execution(step.execution)?.headers.len() as u64));
         let reach = match blocks.sum::<Result<u64, StoreError>>() {
             Err(error) if error.is_damage() => entry.reach,

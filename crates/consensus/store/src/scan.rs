@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Genesis, Mark, NetworkId, Tip, ValidatorId};
 
 use crate::format::*;
 use crate::frame::{FRAME_HEADER_BYTES, Frame, Place, Span, Witness};

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use borsh::BorshSerialize;
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    Block, Commit, Entry, Execution, Glance, Header, Height, Lookup, Scope, Step, SubmissionId, Timestamp,
+};
 
 use crate::cursor::Cursor;
 use crate::format::{KeyRange, Reach};

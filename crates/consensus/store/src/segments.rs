@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use switchyard_types::*;
+use switchyard_types::{Handoffs, Mark, Tip};
 
 use crate::format::{IndexEntry, Point, StoredCommit, Summary};
 use crate::frame::Place;

@@ -1,7 +1,7 @@
 //! What the log amounts to so far. Writing a frame and scanning it change this in the same way.
 
 use foldhash::HashMap;
-use switchyard_types::*;
+use switchyard_types::{BatchId, Equivocation, Handoff, Mark, ProposalId, Tip};
 
 use crate::bodies::Body;
 use crate::format::*;

@@ -1,6 +1,6 @@
 //! What a start learns of its history: the gaps, the patches, and the handoffs since its base.
 
-use switchyard_types::*;
+use switchyard_types::{EpochChain, EpochNumber, Handoff, NetworkId, Record};
 
 use crate::cursor::Cursor;
 use crate::format::{Extent, Point, StoredCommit};

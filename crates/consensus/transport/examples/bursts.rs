@@ -13,7 +13,9 @@ use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use switchyard_transport::{Event, Options, Transport};
 use switchyard_types::link::{Lane, Recipient};
-use switchyard_types::*;
+use switchyard_types::{
+    Build, Committee, EpochChain, FaultModel, TestKey, TestNetwork, Timestamp, ValidatorId, ValidatorSet,
+};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 const MEASURED: Duration = Duration::from_secs(5);

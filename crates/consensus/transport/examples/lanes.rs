@@ -14,7 +14,9 @@ use bytes::Bytes;
 use switchyard_transport::{Event, Options, Transport, Wan};
 use switchyard_types::link::Lane;
 use switchyard_types::link::Recipient;
-use switchyard_types::*;
+use switchyard_types::{
+    Build, Committee, EpochChain, FaultModel, TestKey, TestNetwork, Timestamp, ValidatorId,
+};
 
 const VALIDATORS: usize = 49;
 const ANSWERER: ValidatorId = ValidatorId(0);

@@ -99,14 +99,14 @@ fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-/// Peers in line, each at most once.
+/// Peers in a queue, each at most once.
 #[derive(Default)]
-pub(crate) struct Line {
+pub(crate) struct PeerQueue {
     order: VecDeque<ValidatorId>,
     members: ValidatorSet,
 }
 
-impl Line {
+impl PeerQueue {
     pub fn join(&mut self, peer: ValidatorId) {
         if self.members.insert(peer) {
             self.order.push_back(peer);

@@ -3,6 +3,7 @@
 //! A datagram's body is a `u32` stamp of the sender's clock, and then a packet. While datagrams do not get through,
 //! everything is handed to TCP instead, so the reliable lanes' promise rests on TCP alone.
 
+mod congestion;
 #[cfg(test)]
 mod fixture;
 mod gauge;
@@ -10,7 +11,6 @@ mod gauge;
 mod gauge_tests;
 mod inflow;
 mod outflow;
-mod pace;
 mod packet;
 mod parity;
 mod passage;
@@ -26,10 +26,10 @@ use bytes::Bytes;
 use switchyard_types::Committee;
 use switchyard_types::link::{Delivery, Lane};
 
+use self::congestion::{CongestionControl, RoundTrip};
 use self::gauge::Gauge;
 use self::inflow::{Held, Inflow};
 use self::outflow::Outflow;
-use self::pace::{Pace, RoundTrip};
 use self::packet::{Head, Receipt, Reliable, take_item};
 pub(crate) use self::packet::{ITEM_OVERHEAD_BYTES, Packet, padding};
 use self::passage::{Passage, Rest, Tally};
@@ -46,13 +46,13 @@ const REPORT_WAIT: Duration = Duration::from_millis(40);
 /// A leader spends a packet on each link's acknowledgement, so they are rarer in a large network, by up to this factor
 /// for each group of validators. Among 1,000, one then answers two batches.
 const ACK_SLOWDOWN_MAX: u32 = 3;
-/// When heavy loss holds up a frame for so long, the link goes by TCP. The pace takes seconds to come down to a narrow
-/// line, which resends would fill meanwhile.
+/// When heavy loss holds up a frame for so long, the link goes by TCP. Congestion control takes seconds to come down to a narrow
+/// uplink, which resends would fill meanwhile.
 const JAM: Duration = Duration::from_millis(400);
 /// The memory that a queued or held part takes beside its bytes.
 const ENTRY_BYTES: usize = 80;
 
-/// Signals, the votes lane and reports are urgent. Pieces and batches wait for every link's urgent packets.
+/// Signals, the votes lane and reports are urgent. Shards and batches wait for every link's urgent packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
     Urgent,
@@ -72,7 +72,7 @@ pub(crate) struct Flow {
     /// The last datagram was a probe, whose loss only a small one behind it can show.
     owes_call: bool,
     signals: Queue,
-    pieces: Queue,
+    shards: Queue,
     splits: u32,
     joiner: Joiner,
     outflows: [Outflow; 2],
@@ -87,12 +87,12 @@ pub(crate) struct Flow {
     /// Sent, and in no sample yet. A peer is not believed to have received more.
     unsampled_bytes: usize,
     /// The round trip that it showed, without the waits for processors.
-    on_line: Duration,
+    on_path: Duration,
     /// When the newest datagram that is known to have arrived was sent.
     pub reached: Instant,
     passage: Passage,
     rest: Rest,
-    pace: Pace,
+    congestion: CongestionControl,
     tally: Tally,
 }
 
@@ -105,7 +105,7 @@ impl Flow {
             gauge: Gauge::new(now, datagram_bytes),
             owes_call: false,
             signals: Queue::default(),
-            pieces: Queue::default(),
+            shards: Queue::default(),
             splits: 0,
             joiner: Joiner::default(),
             outflows: Reliable::ALL.map(|lane| Outflow::new(now, lane, payload_bytes_max(datagram_bytes))),
@@ -116,11 +116,11 @@ impl Flow {
             flying_bytes: 0,
             sampled_bytes: 0,
             unsampled_bytes: 0,
-            on_line: Duration::ZERO,
+            on_path: Duration::ZERO,
             reached: now,
             passage: Passage::closed(now, 0),
             rest: Rest::default(),
-            pace: Pace::new(now, datagram_bytes, ack_wait, crate::scale(committee) == 1),
+            congestion: CongestionControl::new(now, datagram_bytes, ack_wait, crate::scale(committee) == 1),
             tally: Tally::new(now),
         }
     }
@@ -128,7 +128,7 @@ impl Flow {
     pub fn push(&mut self, now: Instant, lane: Lane, frame: &Bytes) {
         match lane {
             Lane::Signals => self.signals.push(now, frame.clone()),
-            Lane::Pieces => self.pieces.push(now, frame.clone()),
+            Lane::Shards => self.shards.push(now, frame.clone()),
             Lane::Votes => self.outflows[Reliable::Votes as usize].push(now, frame),
             Lane::Batches => self.outflows[Reliable::Batches as usize].push(now, frame),
             Lane::Bulk => unreachable!("bulk frames go straight to TCP"),
@@ -144,9 +144,10 @@ impl Flow {
             self.gauge.deadline().filter(|_| is_open),
             (self.owes_call || is_open && !self.signals.is_empty()).then_some(now),
         ];
-        let pieces = (!is_urgent && !self.pieces.is_empty()).then_some(now);
-        let paced = self.outflows[class as usize].deadline(now, &self.pace).into_iter().chain(pieces).min();
-        let paced = paced.filter(|_| is_open).map(|due| due.max(self.pace.bucket.usable_at(now)));
+        let shards = (!is_urgent && !self.shards.is_empty()).then_some(now);
+        let paced =
+            self.outflows[class as usize].deadline(now, &self.congestion).into_iter().chain(shards).min();
+        let paced = paced.filter(|_| is_open).map(|due| due.max(self.congestion.bucket.usable_at(now)));
         unpaced.into_iter().flatten().filter(|_| is_urgent).chain(paced).min()
     }
 
@@ -154,7 +155,7 @@ impl Flow {
     pub fn next_datagram(&mut self, now: Instant, class: Class, body: &mut Packet) -> Option<u64> {
         self.deadline(now, class).filter(|due| *due <= now)?;
         let follows_probe = std::mem::take(&mut self.owes_call);
-        let calls = follows_probe || self.passage.calls(now, self.pace.round_trip(), self.sent);
+        let calls = follows_probe || self.passage.calls(now, self.congestion.round_trip(), self.sent);
         let is_open = self.passage.is_open();
         let probe_bytes = if follows_probe { None } else { self.probe(now, calls) };
         body.begin(probe_bytes.unwrap_or(self.gauge.bytes) - ENVELOPE_BYTES);
@@ -162,7 +163,7 @@ impl Flow {
         if probe_bytes.is_some() {
             body.pad();
             self.owes_call = true;
-            self.passage.expect(now, self.pace.round_trip(), self.confirmed.end, self.sent + 1);
+            self.passage.expect(now, self.congestion.round_trip(), self.confirmed.end, self.sent + 1);
             return Some(self.count(body));
         }
         if calls {
@@ -171,7 +172,7 @@ impl Flow {
         if is_open {
             self.put_reports(now, body, false);
             if self.put_frames(now, body) {
-                self.passage.expect(now, self.pace.round_trip(), self.confirmed.end, self.sent + 1);
+                self.passage.expect(now, self.congestion.round_trip(), self.confirmed.end, self.sent + 1);
             }
         }
         if body.bytes.len() == STAMP_BYTES {
@@ -184,9 +185,9 @@ impl Flow {
         self.gauge.on_sent(number, body.bytes.len() + ENVELOPE_BYTES);
         if self.outflows.iter_mut().any(Outflow::take_exhausted) {
             self.passage = Passage::closed(now, self.sent);
-        } else if is_open && self.pace.is_starving(now) {
+        } else if is_open && self.congestion.is_starving(now) {
             self.passage = Passage::closed_until(now, self.sent, self.rest.begin(now));
-        } else if is_open && self.pace.is_overflowing() && self.overtaken() > JAM {
+        } else if is_open && self.congestion.is_overflowing() && self.overtaken() > JAM {
             self.passage = Passage::closed_until(now, self.sent, self.rest.begin_at_relapse(now));
         }
         Some(number)
@@ -199,7 +200,7 @@ impl Flow {
             (true, false) => {}
             _ => return None,
         }
-        self.gauge.probe(now, self.pace.round_trip(), self.sent)
+        self.gauge.probe(now, self.congestion.round_trip(), self.sent)
     }
 
     /// Whether the last datagram was a probe.
@@ -227,7 +228,7 @@ impl Flow {
             self.put_reports(now, &mut packet, true);
             return (!is_blocked).then(|| Message::Packet(packet.bytes.into()));
         }
-        let queue = if class == Class::Urgent { &mut self.signals } else { &mut self.pieces };
+        let queue = if class == Class::Urgent { &mut self.signals } else { &mut self.shards };
         queue.expire(now);
         let frame = if is_blocked { None } else { queue.pop() };
         frame.map(Message::Frame).or_else(|| self.outflows[class as usize].pop_whole().map(Message::Packet))
@@ -340,26 +341,26 @@ impl Flow {
     /// Its time is the round trip, and the time by which later datagrams have overtaken the oldest frame.
     pub fn sample(&mut self) -> Delivery {
         let before = std::mem::replace(&mut self.sampled_bytes, self.confirmed.bytes);
-        let time = if self.passage.is_open() { self.on_line + self.overtaken() } else { Duration::ZERO };
+        let time = if self.passage.is_open() { self.on_path + self.overtaken() } else { Duration::ZERO };
         let bytes = self.unsampled_bytes.min(self.confirmed.bytes.wrapping_sub(before) as usize);
         self.unsampled_bytes -= bytes;
         let [votes, batches] = self.outflows.each_ref().map(|outflow| outflow.unsent_bytes(self.reached));
-        let unsent_bytes = self.pieces.bytes + votes + batches;
+        let unsent_bytes = self.shards.bytes + votes + batches;
         let flying_bytes = if self.passage.is_open() { self.flying_bytes } else { 0 };
         Delivery { time, delivered_bytes: bytes, unsent_bytes, flying_bytes }
     }
 
-    pub fn set_line_full(&mut self, is_full: bool) {
-        self.pace.is_line_full = is_full;
+    pub fn set_uplink_full(&mut self, is_full: bool) {
+        self.congestion.is_uplink_full = is_full;
     }
 
     fn overtaken(&self) -> Duration {
-        let oldest = self.outflows.iter().filter_map(Outflow::oldest).chain(self.pieces.oldest()).min();
+        let oldest = self.outflows.iter().filter_map(Outflow::oldest).chain(self.shards.oldest()).min();
         oldest.map_or(Duration::ZERO, |oldest| self.reached - oldest)
     }
 
     pub fn outbound_bytes(&self) -> usize {
-        self.signals.bytes + self.pieces.bytes + self.outflows[0].bytes + self.outflows[1].bytes
+        self.signals.bytes + self.shards.bytes + self.outflows[0].bytes + self.outflows[1].bytes
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -377,22 +378,22 @@ impl Flow {
         let (start, payload_bytes_max) = (body.bytes.len(), payload_bytes_max(self.gauge.bytes));
         self.signals.fill(body, payload_bytes_max, &mut self.splits);
         let unpaced = body.bytes.len();
-        if !self.pace.bucket.is_empty(now) {
+        if !self.congestion.bucket.is_empty(now) {
             let [votes, batches] = &mut self.outflows;
-            votes.fill(now, &self.pace, body);
-            self.pieces.expire(now);
-            // Pieces and batches take turns to go first, so that neither starves the other.
-            for are_pieces in [self.sent.is_multiple_of(2), !self.sent.is_multiple_of(2)] {
-                if are_pieces {
-                    self.pieces.fill(body, payload_bytes_max, &mut self.splits);
+            votes.fill(now, &self.congestion, body);
+            self.shards.expire(now);
+            // Shards and batches take turns to go first, so that neither starves the other.
+            for are_shards in [self.sent.is_multiple_of(2), !self.sent.is_multiple_of(2)] {
+                if are_shards {
+                    self.shards.fill(body, payload_bytes_max, &mut self.splits);
                 } else {
-                    batches.fill(now, &self.pace, body);
+                    batches.fill(now, &self.congestion, body);
                 }
             }
         }
         if body.bytes.len() > unpaced {
-            let more_waits = !self.pieces.is_empty() || self.outflows.iter().any(Outflow::has_unsent);
-            self.pace.spend(now, body.bytes.len() - unpaced + STAMP_BYTES + ENVELOPE_BYTES, more_waits);
+            let more_waits = !self.shards.is_empty() || self.outflows.iter().any(Outflow::has_unsent);
+            self.congestion.spend(now, body.bytes.len() - unpaced + STAMP_BYTES + ENVELOPE_BYTES, more_waits);
         }
         body.bytes.len() > start
     }
@@ -431,35 +432,35 @@ impl Flow {
     fn take_receipt(&mut self, now: Instant, receipt: Receipt, unread: Duration) {
         let age = Duration::from_micros(self.stamp(now).wrapping_sub(receipt.stamp).into());
         let whole = age.saturating_sub(Duration::from_micros(receipt.held_us.into()));
-        let on_line = whole.saturating_sub(unread + Duration::from_micros(receipt.unread_us.into()));
-        let round_trip = RoundTrip { whole, on_line };
-        (self.reached, self.on_line) = (now - age.min(now - self.began), on_line);
+        let on_path = whole.saturating_sub(unread + Duration::from_micros(receipt.unread_us.into()));
+        let round_trip = RoundTrip { whole, on_path };
+        (self.reached, self.on_path) = (now - age.min(now - self.began), on_path);
         let flying_part = (self.sent - receipt.end) as f64 / (self.sent - self.confirmed.end) as f64;
         self.flying_bytes = (self.flying_bytes as f64 * flying_part) as usize;
         let receipts = [std::mem::replace(&mut self.confirmed, receipt), receipt];
         let (before, largest) = (self.gauge.bytes, usize::from(receipt.largest));
         let lost_probes = self.gauge.on_receipt(now, receipt.end, largest);
         if !self.passage.is_open() {
-            self.pace.restart(now, round_trip);
-        } else if !self.pace.on_receipt(now, receipts, round_trip, self.sent, lost_probes) {
+            self.congestion.restart(now, round_trip);
+        } else if !self.congestion.on_receipt(now, receipts, round_trip, self.sent, lost_probes) {
             self.passage = Passage::closed(now, self.sent);
         }
         if self.gauge.bytes < before {
-            self.pace.forget_congestion(self.sent);
+            self.congestion.forget_congestion(self.sent);
         }
         if self.gauge.bytes != before {
             self.resize();
         }
         if self.passage.is_open() || largest >= self.gauge.bytes {
-            self.passage.confirm(now, self.pace.round_trip(), receipt.end);
+            self.passage.confirm(now, self.congestion.round_trip(), receipt.end);
         }
     }
 
     fn resize(&mut self) {
         self.signals.resize();
-        self.pieces.resize();
+        self.shards.resize();
         self.outflows.iter_mut().for_each(|outflow| outflow.resize(payload_bytes_max(self.gauge.bytes)));
-        self.pace.resize(self.gauge.bytes);
+        self.congestion.resize(self.gauge.bytes);
     }
 
     fn stamp(&self, now: Instant) -> u32 {

@@ -41,7 +41,7 @@ const LATELY: Duration = Duration::from_secs(5);
 const UDP_RETRY: Duration = Duration::from_secs(2);
 /// A peer's turn ends with the first frame past this.
 const TURN: Duration = Duration::from_micros(100);
-/// A slot holds fewer of an honest peer's pieces. Frames that may be lost cannot wait for another turn.
+/// A slot holds fewer of an honest peer's shards. Frames that may be lost cannot wait for another turn.
 const FRAMES_PER_SLOT_MAX: usize = 64;
 /// Delayed bytes leave up to this much early, which offsets a wake-up's lateness and lets them share it.
 pub(crate) const DELAY_SLACK: Duration = Duration::from_micros(100);
@@ -229,7 +229,7 @@ impl OpenLink {
         if let Some(udp) = udp.as_mut().filter(|udp| udp.readable && !flow.has_work()) {
             let mut frames = 0..FRAMES_PER_SLOT_MAX * slots.len() / SLOT_BYTES;
             let mut deliver = |frame: &[u8]| frames.next().into_iter().for_each(|_| deliver(frame));
-            // The clock is read last, since a round trip that seems too short would pass for the empty line's.
+            // The clock is read last, since a round trip that seems too short would pass for the empty path's.
             let (datagrams, now) = (udp.receive(slots), Instant::now());
             for (sealed, unread) in datagrams {
                 counters.bytes_received += sealed.len() as u64;
@@ -261,15 +261,18 @@ impl OpenLink {
     }
 
     /// A peer that lost power or is cut off sends no reset, so only time tells. Any byte from it keeps the link up.
-    pub fn inspect(&mut self, now: Instant, committee: Committee) -> Result<(), LinkError> {
+    ///
+    /// A peer may have been frozen together with this process. So once that has `thawed`, the peer has the time to speak.
+    pub fn inspect(&mut self, now: Instant, thawed: Instant, committee: Committee) -> Result<(), LinkError> {
         let groups = committee.groups() as u32;
+        let has_had_time = now >= thawed + LINK_KEEPALIVE * groups;
         self.follow_path(now)?;
         let [votes, bulk] = &mut self.streams;
         let silences = [votes.inspect(now)?, bulk.inspect(now)?];
         let is_unread = self.udp.as_ref().is_some_and(|udp| udp.readable);
         let silence =
             silences[0].min(silences[1]).min(self.datagram_heard.map_or(Duration::MAX, |heard| now - heard));
-        if silence > LINK_SILENCE_MAX * groups && !is_unread
+        if silence > LINK_SILENCE_MAX * groups && !is_unread && has_had_time
             || silences[0].max(silences[1]) > CONNECTION_SILENCE_MAX * groups
         {
             return Err(LinkError::Silent);

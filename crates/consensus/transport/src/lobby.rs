@@ -65,7 +65,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn strangers_from_any_number_of_addresses_neither_push_a_peer_out_nor_slow_the_door() {
+    async fn strangers_from_any_number_of_addresses_neither_push_a_peer_out_nor_slow_the_handshakes() {
         let waiting = || tokio::spawn(std::future::pending::<()>());
         let (mut lobby, peer, handshakes) =
             (Lobby::new(4), IpAddr::from([10, 0, 0, 1]), [waiting(), waiting()]);

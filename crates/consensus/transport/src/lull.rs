@@ -1,7 +1,7 @@
 //! Lets datagrams gather while they come thick and fast, as a network card does before it interrupts.
 //!
-//! A thread that wakes for each datagram spends more on waking than on the datagram. It also passes on a run of pieces one by
-//! one, with a system call for each piece and peer.
+//! A thread that wakes for each datagram spends more on waking than on the datagram. It also passes on a run of shards one by
+//! one, with a system call for each shard and peer.
 
 use std::time::{Duration, Instant};
 

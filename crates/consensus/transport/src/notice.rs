@@ -8,7 +8,10 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use switchyard_types::*;
+use switchyard_types::{
+    Approved, Decision, EpochChain, EpochNumber, Handoff, Handoffs, RecoveryId, Round, ValidatorId,
+    ValidatorSet,
+};
 
 use crate::hello::{Greeting, LinkError, check_key, handoff_bytes_max};
 

@@ -1,7 +1,7 @@
 //! Seals a link's datagrams and hands them to the kernel, or leaves both to the [`Porter`].
 //!
 //! Unless the interface splits a train itself, the kernel does so within the system call, and takes each datagram
-//! through its whole stack. That is the largest cost of a piece, and no vote should wait for it.
+//! through its whole stack. That is the largest cost of a shard, and no vote should wait for it.
 
 use std::collections::VecDeque;
 use std::net::{SocketAddr, UdpSocket};

@@ -224,7 +224,7 @@ impl Stream {
         if self.blocked_since.is_some_and(|since| now - since > BLOCKED_MAX) {
             return Err(LinkError::Deaf);
         }
-        // The kernel tells only when a third of its buffer is free, which on a slow line takes longer than that.
+        // The kernel tells only when a third of its buffer is free, which on a slow uplink takes longer than that.
         self.retry();
         if self.has_more_to_read()? {
             self.heard = now;

@@ -27,6 +27,8 @@ const WAKE: Token = Token(usize::MAX);
 /// Each link is inspected this often, and so many of them at a time.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(250);
 const INSPECTED_TOGETHER: usize = 64;
+/// An inspection that is later than this shows that the process has been frozen.
+const FREEZE_MIN: Duration = Duration::from_millis(500);
 /// How long a thread with little else to do reads or writes heavy frames before it looks for votes again.
 const SLICE: Duration = Duration::from_micros(300);
 /// A leaver keeps its links for so long, to be sent the end of its last epoch.
@@ -87,6 +89,8 @@ pub struct Transport {
     porter: Porter,
     next_inspection: Instant,
     next_inspected: usize,
+    /// When this process last ran again after a freeze.
+    thawed: Instant,
     /// The era by which the links go, and since when.
     seated: (Era, Instant),
     /// What proves it, until that has been reported.
@@ -162,6 +166,7 @@ impl Transport {
             porter: Porter::start()?,
             next_inspection: now,
             next_inspected: 0,
+            thawed: now,
             seated: (era, now),
             proved: None,
             woke: now,
@@ -287,9 +292,9 @@ impl Transport {
             .filter_map(move |(peer, link)| Some((peer, link.as_mut()?.sample(now))))
     }
 
-    /// While the line is full, the links that are up add neither copies nor parity. Call it with each sample.
-    pub fn set_line_full(&mut self, is_full: bool) {
-        self.links.open.iter_mut().flatten().for_each(|link| link.flow.set_line_full(is_full));
+    /// While the uplink is full, the links that are up add neither copies nor parity. Call it with each sample.
+    pub fn set_uplink_full(&mut self, is_full: bool) {
+        self.links.open.iter_mut().flatten().for_each(|link| link.flow.set_uplink_full(is_full));
     }
 
     /// The transport's terms of the buffer cap, by owner.
@@ -365,6 +370,9 @@ impl Transport {
     fn inspect_some(&mut self, now: Instant) {
         let (size, first) = (self.links.committee.numbers(), self.next_inspected);
         let end = size.min(first + INSPECTED_TOGETHER);
+        if now > self.next_inspection + FREEZE_MIN {
+            self.thawed = now;
+        }
         self.next_inspection = now + INSPECTION_INTERVAL / size.div_ceil(INSPECTED_TOGETHER) as u32;
         self.next_inspected = end % size;
         (first..end).for_each(|index| self.inspect(now, ValidatorId(index as u16)));
@@ -385,7 +393,7 @@ impl Transport {
         };
         let has_moved = link.flow.diverted_since().is_some() && link.peer_port != self.connector.port(peer);
         let checked = if has_moved { Err(LinkError::Moved) } else { checked };
-        match checked.and_then(|()| link.inspect(now, self.links.committee)) {
+        match checked.and_then(|()| link.inspect(now, self.thawed, self.links.committee)) {
             Ok(()) => self.sending.notice(peer),
             Err(error) => self.links.close(peer, &error),
         }

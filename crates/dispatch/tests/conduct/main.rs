@@ -88,7 +88,9 @@ fn the_load_leaves_a_faulty_validator_for_one_other_and_returns() {
 
 #[test]
 fn a_liar_that_answers_just_enough_holds_nothing_for_long() {
-    for conduct in [Echoes, Narrow(20), Narrow(RATE / 2), Hoards(20), Hoards(RATE / 2), Old(20)] {
+    for conduct in
+        [Echoes, FeignsSlowLine, Narrow(20), Narrow(RATE / 2), Hoards(20), Hoards(RATE / 2), Old(20)]
+    {
         let mut model = calm();
         model.conducts[0] = conduct;
         model.on_new_streams();
@@ -98,7 +100,7 @@ fn a_liar_that_answers_just_enough_holds_nothing_for_long() {
     }
 }
 
-/// On full lines, a backlog commits in lumps. A liar can begin in the same way, and never go on.
+/// On full uplinks, a backlog commits in lumps. A liar can begin in the same way, and never go on.
 #[test]
 fn a_backlog_stays_through_a_gap_in_its_receipts_but_not_for_long() {
     for (conduct, wait_max) in
@@ -115,6 +117,45 @@ fn a_backlog_stays_through_a_gap_in_its_receipts_but_not_for_long() {
     }
 }
 
+/// The first payment goes alone, and its quick receipt leaves the client little patience.
+fn assert_queue_is_sent_once(kbit: usize, payments: usize) {
+    for (commit, seed) in [10, 50, COMMIT, 450].into_iter().zip(0..) {
+        let mut model = Model::new(4, seed);
+        (model.line, model.commit) = (Some(kbit / 8), commit);
+        model.pay(0, Binding::Free);
+        model.run(1, &[]);
+        (1..payments).for_each(|_| model.pay(0, Binding::Free));
+        model.run(30_000, &[]);
+        let (wait, sent) = (model.longest_wait(0, 0), model.dispatcher.sent());
+        assert!(model.copies() < 20, "it has sent copies at {kbit} kbit/s: {sent:?} in {wait} ms");
+    }
+}
+
+/// A single copy overtakes a frame of many.
+#[test]
+fn a_queue_on_the_clients_own_uplink_is_sent_once() {
+    for kbit in [125, 250, 300, 400, 500, 2_000] {
+        assert_queue_is_sent_once(kbit, kbit * 6 / 5);
+    }
+}
+
+/// A known issue: a liar that reads slowly looks the same, and must be left by then.
+#[test]
+#[should_panic(expected = "it has sent copies")]
+fn a_queue_of_twenty_seconds_on_the_clients_own_uplink_is_sent_once() {
+    assert_queue_is_sent_once(500, 6_000);
+}
+
+#[test]
+fn a_few_payments_leave_a_validator_at_once_although_it_says_that_it_is_receiving() {
+    let mut model = calm();
+    model.run(1_000, &[]);
+    model.conducts[0] = FeignsSlowLine;
+    model.run(3_000, &[(0, 20)]);
+    model.run(1_000, &[]);
+    assert!(model.longest_wait(0, 0) <= 850, "{}", model.longest_wait(0, 0));
+}
+
 /// Each validator takes a single copy at once, and none can carry the whole load.
 #[test]
 fn a_backlog_that_no_validator_can_work_off_does_not_scatter() {
@@ -125,7 +166,7 @@ fn a_backlog_that_no_validator_can_work_off_does_not_scatter() {
 }
 
 #[test]
-fn a_stand_in_that_lies_gains_little_by_its_term() {
+fn a_failover_validator_that_lies_gains_little_by_its_term() {
     let conducts =
         [(Censors(10), 2_000), (PassedOver, 1_500), (Narrow(20), 6_000), (Narrow(RATE * 2 / 3), 6_000)];
     for (conduct, wait_max) in conducts {
@@ -175,7 +216,7 @@ fn one_validators_backlog_holds_up_no_payment_for_another() {
 }
 
 #[test]
-fn a_stand_in_takes_its_own_members_payments_in_turn_with_a_backlog() {
+fn a_failover_validator_takes_its_own_members_payments_in_turn_with_a_backlog() {
     let mut model = Model::new(2, 1);
     model.conducts = vec![Down, Narrow(RATE)];
     (0..10 * RATE).for_each(|_| model.pay(0, Binding::Free));

@@ -10,6 +10,10 @@ pub const SUBMISSION_BYTES: usize = 200;
 /// From a batch to its receipts, in milliseconds like all times here.
 pub const COMMIT: u64 = 150;
 const CREDIT_BYTES: u64 = 256 << 10;
+/// A validator reads nothing of an HTTP/2 frame or a TLS record until it has all of it.
+const FRAME_SUBMISSIONS: usize = (16 << 10) / SUBMISSION_BYTES;
+/// After so long with only part of a frame, it says that it is receiving.
+const RECEIVING_INTERVAL: u64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
@@ -24,6 +28,8 @@ pub enum Conduct {
     Down,
     /// Sends pulses, and orders nothing.
     PassedOver,
+    /// The same, but it always says that it is still receiving.
+    FeignsSlowLine,
     /// Orders nothing, but has a receipt for whatever another validator has ordered.
     Echoes,
     /// Leaves one in so many out.
@@ -36,6 +42,10 @@ pub enum Conduct {
 struct Validator {
     is_open: bool,
     numbers: u64,
+    /// The numbers and tags that are on the client's uplink.
+    unarrived: VecDeque<(u64, u64)>,
+    /// How many of them the frame under way holds, how many bytes it still lacks, and when it began.
+    frame: Option<(usize, usize, u64)>,
     /// Each with its number, its tag, and when it came.
     door: VecDeque<(u64, u64, u64)>,
     /// The same, with when it can commit.
@@ -49,6 +59,8 @@ pub struct Model {
     pub conducts: Vec<Conduct>,
     pub is_stalled: bool,
     pub commit: u64,
+    /// The bytes that the client can send in a millisecond. Its streams share them equally.
+    pub line: Option<usize>,
     pub timeout: Duration,
     pub now: u64,
     /// How many submissions each validator has been sent.
@@ -68,6 +80,7 @@ impl Model {
             conducts: vec![Conduct::Honest; size],
             is_stalled: false,
             commit: COMMIT,
+            line: None,
             timeout: Duration::from_secs(30),
             now: 1,
             received: vec![0; size],
@@ -99,6 +112,7 @@ impl Model {
                     .for_each(|_| self.pay(validator, Binding::Free));
             }
             self.carry_out();
+            self.carry_frames();
             self.now += 1;
             (0..self.conducts.len()).for_each(|validator| self.serve(validator));
             if self.dispatcher.next_timer().is_some_and(|due| due <= self.time()) {
@@ -157,15 +171,32 @@ impl Model {
         let state = &mut self.validators[validator.index()];
         state.is_open = true;
         for bytes in &message {
-            state.door.push_back((
-                state.numbers,
-                u64::from_le_bytes(bytes[..8].try_into().unwrap()),
-                self.now,
-            ));
+            let (number, tag) = (state.numbers, u64::from_le_bytes(bytes[..8].try_into().unwrap()));
+            match self.line {
+                Some(_) => state.unarrived.push_back((number, tag)),
+                None => state.door.push_back((number, tag, self.now)),
+            }
             state.numbers += 1;
         }
         self.received[validator.index()] += message.len() as u64;
         !message.is_empty()
+    }
+
+    fn carry_frames(&mut self) {
+        let Some(bytes) = self.line else { return };
+        let receivers = Vec::from_iter(self.validators.iter_mut().filter(|its| !its.unarrived.is_empty()));
+        let share = bytes / receivers.len().max(1);
+        for state in receivers {
+            let count = state.unarrived.len().min(FRAME_SUBMISSIONS);
+            let (count, lacking, _) = state.frame.get_or_insert((count, count * SUBMISSION_BYTES, self.now));
+            *lacking = lacking.saturating_sub(share);
+            if *lacking == 0 {
+                state
+                    .door
+                    .extend(state.unarrived.drain(..*count).map(|(number, tag)| (number, tag, self.now)));
+                state.frame = None;
+            }
+        }
     }
 
     fn close(&mut self, validator: usize) {
@@ -192,7 +223,7 @@ impl Model {
             match conduct {
                 Conduct::Says(verdict) => answer(number, verdict),
                 Conduct::Old(_) if now > came + 400 => answer(number, Verdict::Busy),
-                Conduct::PassedOver => {}
+                Conduct::PassedOver | Conduct::FeignsSlowLine => {}
                 Conduct::Echoes => state.ordered.push_back((number, tag, now)),
                 Conduct::Censors(one_in) if number % one_in == 0 => {}
                 _ if self.is_stalled || state.allowance < 1000 => break,
@@ -218,9 +249,11 @@ impl Model {
             Conduct::Hoards(_) => u64::MAX,
             _ => state.freed_bytes + CREDIT_BYTES,
         };
-        if now % 5 == 0 || !answers.is_empty() {
-            let is_draining = conduct == Conduct::Draining;
-            let signs = Signs { credit, is_pulse: answers.is_empty(), is_slow: false, is_draining };
+        let is_receiving = conduct == Conduct::FeignsSlowLine && now % RECEIVING_INTERVAL == 0
+            || state.frame.is_some_and(|(_, _, began)| (now - began) % RECEIVING_INTERVAL == 0);
+        if now % 5 == 0 || !answers.is_empty() || is_receiving {
+            let (is_pulse, is_draining) = (answers.is_empty() && !is_receiving, conduct == Conduct::Draining);
+            let signs = Signs { credit, is_pulse, is_receiving, is_slow: false, is_draining };
             self.dispatcher.on_message(
                 Duration::from_millis(now),
                 ValidatorId(validator as u16),

@@ -212,7 +212,7 @@ impl Page<'_> {
         );
         self.counter(
             "parcels_missed",
-            "Proposals for which too few pieces came",
+            "Proposals for which too few shards came",
             engine.counters.parcels_missed,
         );
         self.counter("batches_fetched", "Batches that had to be asked for", engine.counters.batches_fetched);

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use switchyard_engine::EngineStatus;
 use switchyard_transport::Transport;
-use switchyard_types::*;
+use switchyard_types::{BatchId, Commit, Fate, Header, Proposal, Record, Timestamp, ValidatorId};
 
 use super::allocations::Allocations;
 use super::{Monitor, Sample, Snapshot, Stage, Totals};

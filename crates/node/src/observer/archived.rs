@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use switchyard_archive::{Archive, ArchiveError, Range, Store, in_order};
 use switchyard_replica::{Memory, Reader};
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Genesis, Height};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -45,7 +45,7 @@ pub(super) async fn fetch_genesis(store: Option<&Store>, short: &Genesis) -> Opt
         .await
 }
 
-/// Gives a new observer the archive's newest snapshot that stands. If it has, the replica must be opened again.
+/// Gives a new observer the archive's newest canonical snapshot. If it has, the replica must be opened again.
 pub(super) async fn install_snapshot(observer: &Observer, store: &Store, reader: Reader) -> bool {
     observer.learn_of_recoveries().await;
     let (known, monitor) = (observer.client.epochs(), observer.monitor.clone());
@@ -75,14 +75,14 @@ pub(super) async fn measure(observer: &Observer) -> Infallible {
 /// Tells the archive's readers of the recovery that has given up this archiver's chain.
 pub(super) async fn note_recoveries(observer: &Observer, memory: &Memory) {
     let Some(store) = observer.archive.clone().filter(|_| observer.writes_archive) else { return };
-    let standing = observer.client.epochs();
-    let decision = memory.decision_for(standing.handoffs());
+    let canonical = observer.client.epochs();
+    let decision = memory.decision_for(canonical.handoffs());
     let noted =
-        timeout(ARCHIVE_WAIT_MAX, spawn_blocking(move || store.note_recoveries(&standing, decision))).await;
+        timeout(ARCHIVE_WAIT_MAX, spawn_blocking(move || store.note_recoveries(&canonical, decision))).await;
     if !matches!(noted, Ok(Ok(Ok(())))) {
         tracing::error!(
             ?noted,
-            "the archive shows the undone blocks until an archiver follows the chain that stands"
+            "the archive shows the undone blocks until an archiver follows the canonical chain"
         );
     }
 }
@@ -106,7 +106,7 @@ impl Ranges {
     }
 }
 
-/// The commits that stand from the block at `height` on, with their clients' signatures checked.
+/// The canonical commits from the block at `height` on, with their clients' signatures checked.
 pub(super) fn commits_after(
     store: Store,
     genesis: Arc<Genesis>,

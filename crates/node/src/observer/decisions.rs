@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use switchyard_api::HandoffsRequest;
 use switchyard_client::decision_in;
 use switchyard_replica::Memory;
-use switchyard_types::*;
+use switchyard_types::{Approved, Decision, EpochNumber, Precedence, ValidatorId};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 

@@ -2,7 +2,7 @@
 //!
 //! A source keeps its turn while the observer keeps up with the chain. It loses it at once by failing or lying. Once the
 //! observer lags, each gets a quarter of that lag, in an order drawn by chance. So a source that drips or holds back
-//! takes only its share of the time, and on a slow line the turns grow until the longest commit gets through.
+//! takes only its share of the time, and on a slow uplink the turns grow until the longest commit gets through.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,8 +13,8 @@ use rand::seq::SliceRandom;
 use switchyard_api::{Cause, Refusal, Span, checked_by_client};
 use switchyard_engine::{Halt, LedgerJob, REPLAY_BLOCKS_MAX};
 use switchyard_gateway::Gateway;
-use switchyard_replica::SnapshotPace;
-use switchyard_types::*;
+use switchyard_replica::SnapshotThrottle;
+use switchyard_types::{Commit, EpochChain, Execution, Header, Record, Step, Tip, ValidatorId, ValidatorSet};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -74,7 +74,7 @@ pub(super) struct Follower<'a> {
     gateway: &'a Gateway,
     reached: &'a watch::Sender<Reached>,
     executions: mpsc::UnboundedReceiver<Arc<Execution>>,
-    snapshots: SnapshotPace,
+    snapshots: SnapshotThrottle,
     /// The epochs that lie ahead, as far as any source has proved them. They rule out what a recovery has given up.
     known: EpochChain,
     /// The sources that have failed since the last commit, and those of them that have pruned what follows it.
@@ -95,7 +95,7 @@ impl<'a> Follower<'a> {
         gateway: &'a Gateway,
         reached: &'a watch::Sender<Reached>,
         executions: mpsc::UnboundedReceiver<Arc<Execution>>,
-        snapshots: SnapshotPace,
+        snapshots: SnapshotThrottle,
         stands_still: bool,
     ) -> Self {
         let (known, [upkeep_due, reminder_due, archive_due]) =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use switchyard_engine::Halt;
 use switchyard_replica::Memory;
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Handoff, Precedence, Tip};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -25,13 +25,14 @@ pub(super) async fn run(
         looks.tick().await;
         let latest = client.latest_header().await;
         let (own, known) = (reached.borrow(), client.epochs());
-        let stands = match own.epochs.precedence(&known, memory.decision_for(known.handoffs()).as_ref()) {
+        let is_canonical = match own.epochs.precedence(&known, memory.decision_for(known.handoffs()).as_ref())
+        {
             Precedence::Theirs => true,
             Precedence::Open => latest.is_ok(),
             Precedence::Own => false,
         };
         progress.note_latest(match own.has_parted_from(&known) {
-            true if stands => return own.halt_for(&known),
+            true if is_canonical => return own.halt_for(&known),
             true => Err("its sources are on another chain".into()),
             false => latest.map(|header| header.height).map_err(|error| error.to_string()),
         });
@@ -39,10 +40,10 @@ pub(super) async fn run(
 }
 
 impl Reached {
-    /// Why to stop, now that a recovery of the `standing` chain has given up this one's newest proposal.
-    pub(super) fn halt_for(&self, standing: &EpochChain) -> Halt {
+    /// Why to stop, now that a recovery of the `canonical` chain has given up this one's newest proposal.
+    pub(super) fn halt_for(&self, canonical: &EpochChain) -> Halt {
         let (height, block) = (self.tip.header.height, self.tip.header.hash());
-        match self.epochs.last_kept_by(standing, height, Some(block)) {
+        match self.epochs.last_kept_by(canonical, height, Some(block)) {
             Some(_) => Halt::Stranded { height },
             None => Halt::Overshot { height },
         }

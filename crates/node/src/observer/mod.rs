@@ -5,10 +5,10 @@
 //! | Task | Work |
 //! |---|---|
 //! | [`follower`] | checks, executes and stores the commits of one source after another |
-//! | [`lookout`] | learns how far the chain reaches, and whether this one still stands |
+//! | [`lookout`] | learns how far the chain reaches, and whether this one is still canonical |
 //! | [`decisions`] | fetches the decision for the newest recovery |
 //! | [`relay`] | gets proofs of freshness for the gateway's readers |
-//! | [`post`] | takes the workers' letters, and carries their downloads |
+//! | [`post`] | takes the workers' events, and carries their downloads |
 
 mod archived;
 mod courier;
@@ -25,13 +25,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use switchyard_archive::{Archiver, Standing, Store};
+use switchyard_archive::{Archiver, ChainStatus, Store};
 use switchyard_client::{Client, Network, write_genesis};
 use switchyard_engine::budget::Budget;
 use switchyard_engine::{Halt, Input, ReadQuestion};
 use switchyard_gateway::{Gateway, Seat, Sources};
 use switchyard_replica::{Disks, Memory, Reader, Replica};
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Genesis, Height, Recovered, Tip, ValidatorId};
 use tokio::sync::{mpsc, watch};
 
 pub use self::archived::whole_genesis;
@@ -71,7 +71,7 @@ pub enum ObserverError {
     NoGenesis(switchyard_client::Error),
     #[error(
         "the observer halted: a recovery has given up blocks that it holds. Move {} aside, and keep it as the record of \
-         what was undone. The next start then follows the chain that stands",
+         what was undone. The next start then follows the canonical chain",
         .0.display()
     )]
     GivenUp(PathBuf),
@@ -237,7 +237,7 @@ impl Observer {
             &gateway,
             &reached,
             executions,
-            reader.snapshot_pace(),
+            reader.snapshot_throttle(),
             standstill.is_some(),
         );
         let mut ending = tokio::select! {
@@ -295,7 +295,7 @@ impl Observer {
                 let known = client.epochs();
                 let [decision, known_decision] =
                     [&history.handoffs(), known.handoffs()].map(|its| memory.decision_for(its));
-                archiver.round(archive, Standing { known, known_decision, is_proved, decision }, goes_on)
+                archiver.round(archive, ChainStatus { known, known_decision, is_proved, decision }, goes_on)
             })
         });
         Some(Archivist { store, genesis, reader: reader.clone(), monitor, write })

@@ -1,4 +1,4 @@
-//! Takes the workers' letters. What the chores would send to a validator's peers goes to the observer's sources instead.
+//! Takes the workers' events. What the chores would send to a validator's peers goes to the observer's sources instead.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Ending, Observer};
 use crate::NodeError;
-use crate::mailbox::{Letter, Mailbox};
+use crate::mailbox::{Mailbox, NodeEvent};
 use crate::workers::Workers;
 
 /// Neither a piece of a commit nor an answer to `Fetch` is as long.
@@ -26,16 +26,16 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Post {
     pub mailbox: Mailbox,
-    has_letters: Arc<Notify>,
+    has_events: Arc<Notify>,
     executed: mpsc::UnboundedSender<Arc<Execution>>,
 }
 
 impl Post {
     /// It also gives the executor's answers.
     pub fn new() -> (Self, mpsc::UnboundedReceiver<Arc<Execution>>) {
-        let (has_letters, (executed, executions)) = (Arc::new(Notify::new()), mpsc::unbounded_channel());
-        let bell = has_letters.clone();
-        (Self { mailbox: Mailbox::waking(move || bell.notify_one()), has_letters, executed }, executions)
+        let (has_events, (executed, executions)) = (Arc::new(Notify::new()), mpsc::unbounded_channel());
+        let bell = has_events.clone();
+        (Self { mailbox: Mailbox::waking(move || bell.notify_one()), has_events, executed }, executions)
     }
 
     pub async fn run(
@@ -44,21 +44,21 @@ impl Post {
         workers: &Workers,
         signalled: &AtomicBool,
     ) -> Result<Ending, NodeError> {
-        let (mut letters, mut fetches) = (Vec::new(), FuturesUnordered::new());
+        let (mut events, mut fetches) = (Vec::new(), FuturesUnordered::new());
         while !signalled.load(Relaxed) {
             observer.progress.note_life();
-            self.mailbox.collect(&mut letters);
-            for letter in letters.drain(..) {
-                match letter {
-                    Letter::Input(Input::Executed(execution)) => _ = self.executed.send(execution),
-                    Letter::Input(_) => {}
-                    Letter::Send(peer, _, frame) => fetches.push(fetch(observer, workers, peer, frame)),
-                    Letter::SnapshotInstalled => return Ok(Ending::SnapshotInstalled),
-                    Letter::Failed(error) => return Err(error),
+            self.mailbox.collect(&mut events);
+            for event in events.drain(..) {
+                match event {
+                    NodeEvent::Input(Input::Executed(execution)) => _ = self.executed.send(execution),
+                    NodeEvent::Input(_) => {}
+                    NodeEvent::Send(peer, _, frame) => fetches.push(fetch(observer, workers, peer, frame)),
+                    NodeEvent::SnapshotInstalled => return Ok(Ending::SnapshotInstalled),
+                    NodeEvent::Failed(error) => return Err(error),
                 }
             }
             tokio::select! {
-                () = self.has_letters.notified() => {}
+                () = self.has_events.notified() => {}
                 Some(()) = fetches.next() => {}
                 () = sleep(SIGNAL_INTERVAL) => {}
             }

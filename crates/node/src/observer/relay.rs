@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream};
 use switchyard_api::{FreshnessReply, FreshnessRequest};
 use switchyard_engine::{ReadQuestion, ReadVerdict};
 use switchyard_gateway::Gateway;
-use switchyard_types::*;
+use switchyard_types::{Era, FreshnessProof, Nonce, Sibling, ValidatorId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
@@ -158,7 +158,7 @@ async fn check(
     let proof = Arc::new(proof);
     let verdict = match question.wants_latest {
         true => ReadVerdict::Fresh(tip.header.height, proof),
-        false => ReadVerdict::Stands(proof),
+        false => ReadVerdict::Canonical(proof),
     };
     Ok(Proved { verdict, era: epochs.current().era() })
 }
@@ -166,6 +166,10 @@ async fn check(
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use switchyard_types::{
+        Attestation, Attestations, Committee, Digest, EpochChain, EpochNumber, FaultModel, Height, TestKey,
+        TestNetwork, Timestamp, Tip, encode,
+    };
 
     use super::*;
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use switchyard_store::Point;
-use switchyard_types::*;
+use switchyard_types::{EpochChain, EpochNumber, Generation, Genesis, Header, Height};
 
 use crate::error::unless_flawed;
 use crate::format::{End, GENESIS_PARTS, INDEX, IndexEntry, Object, SnapshotRef, Start, entry_name, unseal};
@@ -16,7 +16,7 @@ use crate::shelf::{Reach, Shelf};
 use crate::stock::Ancestors;
 use crate::{ArchiveError, Store, in_order};
 
-/// The search for the last block may have to read all that a loss has undone.
+/// The search for the last block may have to read all that a rollback has undone.
 const AT_ONCE: usize = 4;
 
 pub struct Archive {
@@ -38,7 +38,7 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Finds the chain that stands and its last block, whatever the index says. None if the archive holds no such block.
+    /// Finds the canonical chain and its last block, whatever the index says. None if the archive holds no such block.
     pub fn open(store: &Store, genesis: &Genesis) -> Result<Option<Self>, ArchiveError> {
         Self::open_under(store, genesis, &EpochChain::new(genesis))
     }
@@ -120,9 +120,10 @@ impl Archive {
         }
     }
 
-    /// The furthest that a standing certificate proves, in the index or in any object.
+    /// The furthest that a canonical certificate proves, in the index or in any object.
     fn last_block(&self, reach: Reach) -> Result<Option<End>, ArchiveError> {
-        let listed = unless_flawed(self.index().and_then(|index| index.up_to_loss(&self.epochs)))?.flatten();
+        let listed =
+            unless_flawed(self.index().and_then(|index| index.up_to_rollback(&self.epochs)))?.flatten();
         let mut end = None;
         if let Some(Index { head, .. }) = listed
             && head.end.check(&self.epochs).is_ok()

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use switchyard_replica::Reader;
 use switchyard_store::{Point, StoreError};
-use switchyard_types::*;
+use switchyard_types::{
+    Approved, Commit, Decision, EpochChain, Genesis, Handoffs, Header, Height, Timestamp,
+};
 
 use crate::filler::Filler;
 use crate::format::*;
-use crate::loss::Remnant;
+use crate::rollback::Remnant;
 use crate::upload::Run;
 use crate::{Archive, ArchiveError, Store, snapshot};
 
@@ -35,12 +37,12 @@ pub struct Archiver {
 }
 
 /// What the observer knows of its own chain.
-pub struct Standing {
+pub struct ChainStatus {
     /// The chain as its sources have shown it.
     pub known: EpochChain,
     /// That of the `known` chain's newest recovery.
     pub known_decision: Option<Approved<Decision>>,
-    /// A live quorum has just proved that the `known` chain stands.
+    /// A live quorum has just proved that the `known` chain is canonical.
     pub is_proved: bool,
     /// That of its newest recovery.
     pub decision: Option<Approved<Decision>>,
@@ -85,7 +87,7 @@ impl Archiver {
     pub fn round(
         &mut self,
         archive: Option<&Archive>,
-        standing: Standing,
+        chain_status: ChainStatus,
         goes_on: impl Fn() -> bool,
     ) -> Result<(), ArchiveError> {
         if self.entries.is_none() {
@@ -100,24 +102,25 @@ impl Archiver {
         let is_left_to_rival = has_rival && archive.is_some_and(is_near);
         self.epochs = self.epochs.branch(&handoffs).map_err(|error| ArchiveError::Disk(error.into()))?;
         // That recovery may have given up any of the replica's blocks, which either comes to it or halts.
-        if self.epochs.has_missed_a_recovery_of(&standing.known) {
+        if self.epochs.has_missed_a_recovery_of(&chain_status.known) {
             let is_news =
-                archive.is_some_and(|archive| archive.epochs.has_missed_a_recovery_of(&standing.known));
+                archive.is_some_and(|archive| archive.epochs.has_missed_a_recovery_of(&chain_status.known));
             return if is_news {
-                self.store.note_recoveries(&standing.known, standing.known_decision)
+                self.store.note_recoveries(&chain_status.known, chain_status.known_decision)
             } else {
                 Ok(())
             };
         }
         // An archive that exists goes on without a quorum, since it may be about to hold the last copy.
-        if archive.is_none() && !standing.is_proved {
+        if archive.is_none() && !chain_status.is_proved {
             return Err(ArchiveError::Unproved);
         }
-        let extended =
-            match (!is_left_to_rival).then(|| self.extend(archive, (end, handoffs), standing, &goes_on)) {
-                Some(Err(Stop::Failed(error))) => Err(error),
-                _ => Ok(()),
-            };
+        let extended = match (!is_left_to_rival)
+            .then(|| self.extend(archive, (end, handoffs), chain_status, &goes_on))
+        {
+            Some(Err(Stop::Failed(error))) => Err(error),
+            _ => Ok(()),
+        };
         let is_of_own_chain = |Archive { epochs, .. }: &&Archive| {
             !epochs.has_missed_a_recovery_of(&self.epochs) && !self.epochs.has_missed_a_recovery_of(epochs)
         };
@@ -129,11 +132,11 @@ impl Archiver {
         &mut self,
         archive: Option<&Archive>,
         (end, handoffs): (Point, Handoffs),
-        standing: Standing,
+        chain_status: ChainStatus,
         goes_on: impl Fn() -> bool,
     ) -> Result<(), Stop> {
         let Settled { mut last, remnant, given_up } = match archive {
-            Some(archive) => self.settle_recoveries(archive, standing.is_proved)?,
+            Some(archive) => self.settle_recoveries(archive, chain_status.is_proved)?,
             None => Settled::default(),
         };
         let mut snapshots = Ok(());
@@ -144,7 +147,7 @@ impl Archiver {
             None => (self.run_after(&start)?, None),
         };
         if let Some(Run { commits, mut resumes_at }) = run {
-            let lineage = Lineage { handoffs, decision: standing.decision };
+            let lineage = Lineage { handoffs, decision: chain_status.decision };
             let handoffs =
                 self.store.write(&format!("{HANDOFFS}/{:010}", lineage.handoffs.epoch().0), &lineage)?;
             // Without a whole proof of the recovery, readers would believe the objects of the undone chain.

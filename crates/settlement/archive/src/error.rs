@@ -2,7 +2,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 
 use switchyard_store::{ReadError, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Height, NetworkId, ProofError};
 
 /// None of these says anything against the chain.
 #[derive(Debug, thiserror::Error)]
@@ -32,7 +32,7 @@ pub enum ArchiveError {
     #[error("the archive's store ignores `If-None-Match`, so two archivers could overwrite each other")]
     Overwrites,
     #[error(
-        "a new archive begins only once a quorum of validators has proved that this machine's chain stands"
+        "a new archive begins only once a quorum of validators has proved that this machine's chain is canonical"
     )]
     Unproved,
     #[error("this machine's own history cannot be read yet: {0}")]

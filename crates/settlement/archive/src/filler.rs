@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use switchyard_store::History;
-use switchyard_types::*;
+use switchyard_types::{Commit, Height, encode};
 
 use crate::format::{IndexEntry, Start, fill_folder, point_of};
 use crate::index::Index;
@@ -75,13 +75,13 @@ impl Filler {
             && *height > pruned
             && Instant::now() < deadline
         {
-            let Some(number) = index.last_standing(numbers.clone()) else {
+            let Some(number) = index.last_canonical(numbers.clone()) else {
                 self.unread.pop();
                 continue;
             };
             let look = index.entry(number).and_then(|entry| {
                 if entry.resumes_at.is_some() {
-                    let before = index.last_standing(0..number);
+                    let before = index.last_canonical(0..number);
                     let start = index.start_after(before.map(|its| index.entry(its)).transpose()?.as_ref());
                     self.gaps.extend(Gap::between(start, &entry));
                 }

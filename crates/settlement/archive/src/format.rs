@@ -8,7 +8,10 @@ use bytes::Bytes;
 use switchyard_crypto::HashDomain;
 use switchyard_replica::Offer;
 use switchyard_store::Point;
-use switchyard_types::*;
+use switchyard_types::{
+    Anchor, Approved, Certificate, Commit, Decision, Digest, Epoch, EpochChain, EpochNumber, Handoffs,
+    Header, Height, NetworkId, NewerFormat, ProofError, ProposalId, Statement, encode,
+};
 
 use crate::{ArchiveError, Store};
 
@@ -54,7 +57,7 @@ pub(crate) struct IndexEntry {
     pub genesis: Object,
     /// A [`Lineage`] that proves the epoch of `end`.
     pub handoffs: Object,
-    /// Those since the last entry that stands. An entry that adds a snapshot has none.
+    /// Those since the last canonical entry. An entry that adds a snapshot has none.
     pub commits: Option<Object>,
     /// The first block of `commits`, if they do not follow on from that entry.
     pub resumes_at: Option<Height>,

@@ -1,6 +1,6 @@
 //! Searches in an archive's index. Nobody signs it, so no answer may rest on it.
 
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Header, Height, NetworkId};
 
 use crate::format::{GivenUp, INDEX, IndexEntry, Object, SnapshotRef};
 use crate::{ArchiveError, Store};
@@ -26,7 +26,7 @@ impl Index<'_> {
     }
 
     /// As much of it as is wholly of that chain.
-    pub fn up_to_loss(self, epochs: &EpochChain) -> Result<Option<Self>, ArchiveError> {
+    pub fn up_to_rollback(self, epochs: &EpochChain) -> Result<Option<Self>, ArchiveError> {
         Ok(self.parting_from(epochs)?.0.map(|head| Self { head, ..self }))
     }
 
@@ -52,7 +52,7 @@ impl Index<'_> {
         height: Height,
     ) -> Result<Option<SnapshotRef>, ArchiveError> {
         while entry.snapshot.as_ref().is_some_and(|its| its.height > height.min(entry.end.header.height)) {
-            let Some(before) = self.last_standing(0..entry.number) else { return Ok(None) };
+            let Some(before) = self.last_canonical(0..entry.number) else { return Ok(None) };
             entry = self.entry(before)?;
         }
         Ok(entry.snapshot)
@@ -75,7 +75,7 @@ impl Index<'_> {
         self.given_up.iter().find(|its| (its.first_entry..=its.last_entry).contains(&number))
     }
 
-    pub fn last_standing(&self, numbers: std::ops::Range<u64>) -> Option<u64> {
+    pub fn last_canonical(&self, numbers: std::ops::Range<u64>) -> Option<u64> {
         let mut number = numbers.end.checked_sub(1)?;
         while let Some(span) = self.mark_on(number) {
             number = span.first_entry.checked_sub(1)?;
@@ -84,7 +84,7 @@ impl Index<'_> {
     }
 
     /// Those of the `numbers` whose entries have not been given up.
-    pub fn standing(&self, numbers: std::ops::Range<u64>) -> impl Iterator<Item = u64> {
+    pub fn canonical(&self, numbers: std::ops::Range<u64>) -> impl Iterator<Item = u64> {
         let from = |mut number: u64| {
             while let Some(span) = self.mark_on(number) {
                 number = span.last_entry.checked_add(1)?;
@@ -95,7 +95,7 @@ impl Index<'_> {
             .take_while(move |number| *number < numbers.end)
     }
 
-    /// Once an entry `reaches` what is sought, so must all later ones that stand.
+    /// Once an entry `reaches` what is sought, so must all later canonical ones.
     pub fn search(&self, reaches: impl Fn(&IndexEntry) -> bool) -> Result<Boundary, ArchiveError> {
         if !reaches(&self.head) {
             return Ok((Some(self.head.clone()), None));
@@ -103,13 +103,13 @@ impl Index<'_> {
         let (mut open, mut boundary) = (0..self.head.number, (None, Some(self.head.clone())));
         while !open.is_empty() {
             let middle = open.start.midpoint(open.end);
-            let Some(number) = self.standing(middle..open.end).next() else {
+            let Some(number) = self.canonical(middle..open.end).next() else {
                 open.end = middle;
                 continue;
             };
             let entry = self.entry(number).or_else(|error| {
                 let sides = [number + 1..open.end, open.start..number].into_iter();
-                let mut detours = sides.flat_map(|side| self.standing(side).take(DETOURS_MAX));
+                let mut detours = sides.flat_map(|side| self.canonical(side).take(DETOURS_MAX));
                 let is_damage = matches!(error, ArchiveError::Object { .. });
                 is_damage.then(|| detours.find_map(|number| self.entry(number).ok())).flatten().ok_or(error)
             })?;
@@ -124,6 +124,11 @@ impl Index<'_> {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use switchyard_types::{
+        Committee, Digest, EpochNumber, FaultModel, Genesis, Quorum, Round, SEAL, Sequence, Slot, Statement,
+        TestNetwork, Timestamp,
+    };
+
     use super::*;
     use crate::format::End;
 
@@ -175,7 +180,7 @@ pub(crate) mod tests {
         let epochs = EpochChain::new(&genesis());
         let (head, origin) = (store.newest_entry(epochs.network()).unwrap().unwrap(), &genesis().header());
         let index = Index { head, store: &store, origin, given_up: given_up.into() };
-        let standing = Vec::from_iter((0..2).chain(8..23));
+        let canonical = Vec::from_iter((0..2).chain(8..23));
         for height in 1..=18 {
             let found = index.search(|entry| entry.end.header.height.0 >= height as u64);
             match found.map(|(before, after)| [before, after].map(|entry| Some(entry?.number))) {
@@ -184,7 +189,7 @@ pub(crate) mod tests {
                 }
                 Ok(numbers) => assert_eq!(
                     numbers,
-                    [2, 1].map(|back| standing.get(usize::checked_sub(height, back)?).copied())
+                    [2, 1].map(|back| canonical.get(usize::checked_sub(height, back)?).copied())
                 ),
             }
         }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use switchyard_replica::{NamePage, check_pieces};
-use switchyard_types::*;
+use switchyard_types::{Digest, EpochChain, EpochNumber, Genesis, Height};
 
 use crate::format::{GivenUp, INDEX, NAME_PAGES_PER_OBJECT, Object, SnapshotRef, Stamp, entry_name};
 use crate::index::Index;
@@ -110,7 +110,7 @@ impl Archive {
     /// If the heights reach the tip, that includes every later entry. Returns the snapshots at those heights.
     pub fn check_index(&self, heights: RangeInclusive<Height>) -> Result<Vec<SnapshotRef>, ArchiveError> {
         let (first, last) = (*heights.start(), *heights.end());
-        let Some(index) = self.standing_index()? else { return Ok(Vec::new()) };
+        let Some(index) = self.canonical_index()? else { return Ok(Vec::new()) };
         let (mut reached, mut walk) =
             index.walk_from(first, |entry| first <= Height(1) || entry.end.header.height >= first)?;
         let (mut snapshots, mut lineages, mut newest) = (Vec::new(), HashSet::new(), None);
@@ -162,16 +162,16 @@ impl Archive {
     }
 
     /// The index without the entries at its end that a recovery has undone, if no archiver has marked those yet.
-    fn standing_index(&self) -> Result<Option<Index<'_>>, ArchiveError> {
+    fn canonical_index(&self) -> Result<Option<Index<'_>>, ArchiveError> {
         let index = self.index()?;
         let is_certified = index.head.end.check(&self.epochs_in(&index.head.handoffs)?);
         is_certified.map_err(|error| ArchiveError::unproved(&entry_name(index.head.number), error))?;
-        index.up_to_loss(&self.epochs)
+        index.up_to_rollback(&self.epochs)
     }
 
     /// The chains in it that recoveries have given up. Fails if the index claims that of others.
     pub fn given_up(&self) -> Result<Vec<GivenUp>, ArchiveError> {
-        let Some(index) = self.standing_index()? else { return Ok(Vec::new()) };
+        let Some(index) = self.canonical_index()? else { return Ok(Vec::new()) };
         let false_mark = || {
             ArchiveError::object(
                 &entry_name(index.head.number),
@@ -184,11 +184,14 @@ impl Archive {
             for number in mark.first_entry..=mark.last_entry {
                 let entry = index.entry(number)?;
                 // A later recovery may have returned to that chain, which has then been listed again.
-                let stands = entry.end.check(&self.epochs).is_ok();
-                if stands && entry.end.place().0 > index.head.end.place().0 && number < index.head.number {
+                let is_canonical = entry.end.check(&self.epochs).is_ok();
+                if is_canonical
+                    && entry.end.place().0 > index.head.end.place().0
+                    && number < index.head.number
+                {
                     return Err(false_mark());
                 }
-                last = (!stands).then_some(entry);
+                last = (!is_canonical).then_some(entry);
             }
             let Some(last) = last else { continue };
             let its = self.epochs_in(&last.handoffs)?;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{NetworkId, ProposalId};
 
 use crate::format::{IndexEntry, entry_name, seal, unseal};
 use crate::{ArchiveError, Store};
@@ -84,6 +84,8 @@ impl Landmark {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::Digest;
+
     use super::*;
     use crate::index::tests::entry;
 

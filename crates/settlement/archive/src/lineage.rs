@@ -1,9 +1,9 @@
 //! Which chain an archive's reader believes. Every list of handoffs in it counts, whether or not the index names it.
 //!
-//! An archiver whose chain a recovery has given up halts, and cannot list the chain that stands. It leaves the proof of that
+//! An archiver whose chain a recovery has given up halts, and cannot list the canonical chain. It leaves the proof of that
 //! recovery as a note, so that readers stop believing the undone blocks at once.
 
-use switchyard_types::*;
+use switchyard_types::{Approved, Decision, EpochChain, ProofError};
 
 use crate::format::{HANDOFFS, Lineage, Object, unseal};
 use crate::{ArchiveError, Store, in_order};
@@ -23,11 +23,11 @@ impl Store {
     /// It writes two copies. Readers pass over a damaged note, which anybody could have added.
     pub fn note_recoveries(
         &self,
-        standing: &EpochChain,
+        canonical: &EpochChain,
         decision: Option<Approved<Decision>>,
     ) -> Result<(), ArchiveError> {
-        let lineage = Lineage { handoffs: standing.handoffs().clone(), decision };
-        let Some(newest) = standing.handoffs().recoveries().next_back() else { return Ok(()) };
+        let lineage = Lineage { handoffs: canonical.handoffs().clone(), decision };
+        let Some(newest) = canonical.handoffs().recoveries().next_back() else { return Ok(()) };
         let write =
             |copy| self.write(&format!("{NOTES}/{}-{copy}", newest.header.hash()), &lineage).map(drop);
         write(1).or(write(2))
@@ -75,7 +75,7 @@ impl Store {
     }
 }
 
-/// Goes over to `theirs` if that is proved to stand, and otherwise follows it as far as it leads on.
+/// Goes over to `theirs` if that is proved to be canonical, and otherwise follows it as far as it leads on.
 fn heed(own: &mut EpochChain, (theirs, decision): &Shown) {
     if own.gives_way_to(theirs, decision.as_ref()) && !own.has_twin_in(theirs) {
         *own = theirs.clone();

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use switchyard_types::*;
+use switchyard_types::{Block, Commit, Digest, Finality, Handoff, Header, Height, Step, Verified};
 
 use crate::stitch::Stitcher;
 use crate::stock::falsehood;
@@ -153,8 +153,8 @@ impl Archive {
         };
         match pin.ancestry_of(header.height, header_at) {
             Ok(Some(ancestry)) if pin.descends_from(header, &ancestry) => Ok(ancestry),
-            // It may lack the blocks between this one and the loss.
-            _ if self.epochs.loss_listing(header).is_some() => Ok(Vec::new()),
+            // It may lack the blocks between this one and the rollback.
+            _ if self.epochs.rollback_listing(header).is_some() => Ok(Vec::new()),
             unproved => Err(unproved.err().unwrap_or(ArchiveError::OtherChain(header.height))),
         }
     }
@@ -185,10 +185,10 @@ impl Archive {
         let sealed = &finality.headers[finality.headers.len() - 1];
         let height = sealed.height;
         finality.tie.ancestry = self.require_trusted(sealed)?;
-        // The checkpoint refuses retired keys' signatures without an ancestry, but takes the loss's list in their place.
+        // The checkpoint refuses retired keys' signatures without an ancestry, but takes the rollback's list in their place.
         let is_untied =
             finality.tie.ancestry.is_empty() && self.pin_after(height).is_some_and(|pin| pin != sealed);
-        if is_untied && self.epochs.loss_listing(sealed).is_some() {
+        if is_untied && self.epochs.rollback_listing(sealed).is_some() {
             finality.certificate.signatures.clear();
         }
         finality.check_stored(&self.epochs).map_err(|_| ArchiveError::OtherChain(height))

@@ -2,7 +2,7 @@
 //! finds whatever the archive has lost in the meantime.
 
 use switchyard_replica::Reader;
-use switchyard_types::*;
+use switchyard_types::{Genesis, Header, Height};
 
 use crate::error::unless_damaged;
 use crate::{Archive, ArchiveError, SnapshotChecker};

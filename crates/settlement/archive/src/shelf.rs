@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use switchyard_types::*;
+use switchyard_types::Height;
 
 use crate::format::{BLOCKS_PER_FOLDER, COMMITS, SNAPSHOTS};
 use crate::{ArchiveError, Store};

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use switchyard_types::*;
+use switchyard_types::{Commit, EpochChain, Header, Height, ProposalId, Step};
 
 use crate::format::{End, Start};
 use crate::shelf::{Label, Reach, Shelf};
@@ -50,12 +50,12 @@ impl Seam {
     }
 }
 
-/// The `standing` commits, of which the first to follow a step of the `doubted` one is extended by the steps up to that.
-fn graft(doubted: &Commit, standing: &[Commit]) -> Option<Vec<Commit>> {
+/// The `canonical` commits, of which the first to follow a step of the `doubted` one is extended by the steps up to that.
+fn graft(doubted: &Commit, canonical: &[Commit]) -> Option<Vec<Commit>> {
     let first =
-        standing.first().filter(|first| first.epoch == doubted.epoch && first.headers().next().is_some())?;
+        canonical.first().filter(|first| first.epoch == doubted.epoch && first.headers().next().is_some())?;
     let parent = doubted.steps.iter().position(|step| first.steps[0].follows(&step.proposal.anchor()))?;
-    let mut commits = standing.to_vec();
+    let mut commits = canonical.to_vec();
     commits[0].steps.splice(..0, doubted.steps[..=parent].iter().cloned());
     let headers = Vec::from_iter(commits[0].headers());
     headers.is_sorted_by(|parent, next| parent.hash() == next.parent).then_some(commits)
@@ -143,8 +143,8 @@ impl<'a> Stitcher<'a> {
 
     fn certified(&self, stock: &Stock) -> Option<Vec<Commit>> {
         let mut doubted = self.stocks.iter().filter_map(|its| its.doubted.as_ref());
-        let grafted = doubted.find_map(|doubted| self.join(&graft(doubted, &stock.standing)?));
-        grafted.or_else(|| self.join(&stock.standing))
+        let grafted = doubted.find_map(|doubted| self.join(&graft(doubted, &stock.canonical)?));
+        grafted.or_else(|| self.join(&stock.canonical))
     }
 
     /// Goes on with the first stock from which `choose` takes anything.

@@ -1,9 +1,11 @@
-//! Proves an object of commits by itself, and tells the part that stands from what a recovery has undone.
+//! Proves an object of commits by itself, and tells the canonical part from what a recovery has undone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Block, CanonicalBlock, Commit, Digest, Handoff, Header, Height, ProofError, Quorum, Step,
+};
 
 use crate::format::{End, unseal};
 use crate::shelf::{Label, Reach, Shelf};
@@ -13,9 +15,9 @@ use crate::{Archive, ArchiveError};
 pub(crate) struct Stock {
     pub label: Label,
     /// Any that come before the object's first block have unchecked certificates, since those name an earlier header.
-    pub standing: Vec<Commit>,
+    pub canonical: Vec<Commit>,
     /// The first commit whose certificate proves nothing any more, with the steps of the later ones that its epoch has
-    /// signed. Its first steps may stand all the same, which only hashes can show.
+    /// signed. Its first steps may be canonical all the same, which only hashes can show.
     pub doubted: Option<Commit>,
     /// Why it ends early, if the rest is not even signed.
     pub flaw: Option<ArchiveError>,
@@ -58,19 +60,19 @@ impl Archive {
         {
             return Err(falsehood(name, "its commits do not follow each other"));
         }
-        let (standing, signed, flaw) = self.judge(name, &commits, &headers)?;
+        let (canonical, signed, flaw) = self.judge(name, &commits, &headers)?;
         commits.truncate(signed);
         if !commits.iter().flat_map(|commit| &commit.steps).all(is_true) {
             return Err(falsehood(name, "a block is not as its certified header says"));
         }
-        let doubted = commits.split_off(standing).into_iter().reduce(|mut first, later| {
+        let doubted = commits.split_off(canonical).into_iter().reduce(|mut first, later| {
             first.steps.extend(later.steps);
             first
         });
-        Ok(Stock { label, standing: commits, doubted, flaw })
+        Ok(Stock { label, canonical: commits, doubted, flaw })
     }
 
-    /// How many of the `commits` stand, and how many either stand or may hold blocks that do. All of those are signed.
+    /// How many of the `commits` are canonical, and how many either are or may hold blocks that do. All of those are signed.
     fn judge(
         &self,
         name: &str,
@@ -81,7 +83,7 @@ impl Archive {
             *newest = commit.headers().next_back().or(*newest);
             Some((commit, *newest))
         }));
-        let mut standing = 0;
+        let mut canonical = 0;
         for (commit, newest) in &ends {
             let is_final = |newest| self.epochs.check_commit(commit.epoch, newest, &commit.certificate);
             match newest.map(|newest| (newest, is_final(newest))) {
@@ -89,36 +91,40 @@ impl Archive {
                     return Err(ArchiveError::unproved(name, error));
                 }
                 Some((newest, verdict)) if verdict.is_err() || !self.may_stand(newest, headers)? => break,
-                _ => standing += 1,
+                _ => canonical += 1,
             }
         }
-        let Some((first, _)) = ends.get(standing) else { return Ok((standing, standing, None)) };
+        let Some((first, _)) = ends.get(canonical) else { return Ok((canonical, canonical, None)) };
         let signers =
             self.epochs.signers(first.epoch).map_err(|error| ArchiveError::unproved(name, error))?;
         let check = |(commit, newest): &(&Commit, Option<&Header>)| {
             let newest = newest.filter(|_| commit.epoch == first.epoch).ok_or(ProofError::BrokenChain)?;
             signers.check_certificate(newest, &commit.certificate)
         };
-        if let Err(error) = check(&ends[standing]) {
-            return Ok((standing, standing, Some(ArchiveError::unproved(name, error))));
+        if let Err(error) = check(&ends[canonical]) {
+            return Ok((canonical, canonical, Some(ArchiveError::unproved(name, error))));
         }
         let is_early = |header: &Header| {
             self.recovery_after(header).is_some_and(|its| header.height < its.header.height)
-                || self.epochs.loss_listing(header).is_some()
+                || self.epochs.rollback_listing(header).is_some()
         };
         if !first.headers().next().is_some_and(is_early) {
-            return Ok((standing, standing, None));
+            return Ok((canonical, canonical, None));
         }
-        Ok((standing, standing + ends[standing..].iter().take_while(|end| check(end).is_ok()).count(), None))
+        Ok((
+            canonical,
+            canonical + ends[canonical..].iter().take_while(|end| check(end).is_ok()).count(),
+            None,
+        ))
     }
 
-    /// Whether a certified `header` can be of the chain that stands. The `others` are linked with it by hashes.
+    /// Whether a certified `header` can be of the canonical chain. The `others` are linked with it by hashes.
     pub(crate) fn may_stand(&self, header: &Header, others: &[&Header]) -> Result<bool, ArchiveError> {
         if self.undisputed.is_some_and(|last| header.height > last) {
             return Ok(false);
         }
         let Some(end) = self.epochs.handoffs().after(header.epoch).first() else { return Ok(true) };
-        if let StandingBlock::Only(hash) = self.epochs.standing_at(header.height) {
+        if let CanonicalBlock::Only(hash) = self.epochs.canonical_at(header.height) {
             return Ok(hash == header.hash());
         }
         let ancestors = self.ancestors_of(end)?;
@@ -173,7 +179,7 @@ impl Archive {
     pub(crate) fn up_to_base(&self, doubted: &Commit) -> Option<Commit> {
         let is_base = |header: &Header| {
             (self.recovery_after(header).is_some_and(|its| its.header.parent == header.hash())
-                || self.epochs.loss_listing(header).is_some())
+                || self.epochs.rollback_listing(header).is_some())
                 && self.undisputed.is_none_or(|last| header.height <= last)
         };
         let last =
@@ -187,6 +193,6 @@ impl Archive {
     /// The last block that stands in it.
     pub(crate) fn end_of(&self, stock: &Stock) -> Option<End> {
         let base = stock.doubted.as_ref().and_then(|doubted| self.up_to_base(doubted));
-        stock.standing.iter().chain(&base).rev().find_map(|commit| End::after(None, commit))
+        stock.canonical.iter().chain(&base).rev().find_map(|commit| End::after(None, commit))
     }
 }

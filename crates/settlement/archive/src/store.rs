@@ -26,10 +26,10 @@ use crate::landmark::Landmark;
 const RETRIES_MAX: usize = 4;
 const RETRYING_MAX: Duration = Duration::from_secs(30);
 const SILENCE_MAX: Duration = Duration::from_secs(30);
-/// The slowest line to a bucket that an archiver can use, which is 1 Mbit/s.
+/// The slowest uplink to a bucket that an archiver can use, which is 1 Mbit/s.
 const BYTES_A_SECOND_MIN: usize = 125_000;
-/// An upload may get only its share of the line, beside the blocks that are read back.
-const LINE_SHARERS: usize = 3;
+/// An upload may get only its share of the uplink, beside the blocks that are read back.
+const UPLINK_SHARERS: usize = 3;
 /// A bucket lists so many names at once.
 const NAMES_PER_PAGE: usize = 1_000;
 const THREADS: usize = 4;
@@ -194,7 +194,7 @@ impl Store {
 
     /// The object appears whole and durable, or not at all. False if the name is taken.
     pub(crate) fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
-        let sending = Duration::from_secs((LINE_SHARERS * bytes.len() / BYTES_A_SECOND_MIN) as u64);
+        let sending = Duration::from_secs((UPLINK_SHARERS * bytes.len() / BYTES_A_SECOND_MIN) as u64);
         let (uploads, limit) = (self.uploads.clone(), SILENCE_MAX + sending);
         let is_created = self.call(name, async move |_, path| {
             match tokio::time::timeout(limit, uploads.put_opts(&path, bytes.into(), PutMode::Create.into()))

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use switchyard_types::*;
+use switchyard_types::{Commit, Header, Height, Timestamp};
 
 use crate::error::unless_flawed;
 use crate::shelf::{Reach, Shelf};

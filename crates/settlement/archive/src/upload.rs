@@ -1,7 +1,7 @@
 //! Takes commits from a replica's history, and writes them as objects.
 
 use switchyard_store::{History, Point, ReadError};
-use switchyard_types::*;
+use switchyard_types::{Commit, Header, Height};
 
 use crate::format::{End, OBJECT_BYTES_AMPLE, Object, Start, begins_at, seal};
 use crate::shelf::{Label, OBJECT_BLOCKS_AMPLE};

@@ -1,7 +1,7 @@
 //! The entries in the chain's order. The blocks of a gap may have been added later, under a small index of their own that
 //! is called a *fill*. Its entries come before the one that has left the gap, and they may leave gaps in turn.
 
-use switchyard_types::*;
+use switchyard_types::Height;
 
 use crate::ArchiveError;
 use crate::format::{INDEX, IndexEntry, Start, fill_folder, name_in};
@@ -89,7 +89,7 @@ impl Walk<'_> {
                 None => {
                     let mut numbers = level.numbers.clone();
                     let is_fill = !self.levels.is_empty();
-                    let number = if is_fill { numbers.next() } else { self.index.standing(numbers).next() };
+                    let number = if is_fill { numbers.next() } else { self.index.canonical(numbers).next() };
                     let Some(number) = number else { continue };
                     level.numbers.start = number + 1;
                     let entry = self.index.entry_in(&level.folder, number)?;

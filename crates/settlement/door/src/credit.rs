@@ -1,16 +1,16 @@
 //! A stream's credit: how many bytes of submissions its client may have sent in all.
 //!
-//! Credit covers only the wait at the door, and is renewed as submissions leave for a batch. So it passes the origin's
+//! Credit covers only the wait in the admission queue, and is renewed as submissions leave for a batch. So it passes the origin's
 //! window on to the clients, who keep what does not fit.
 
 use std::time::Duration;
 
 /// What a stream may send before its first grant, so that a light client never waits for one.
 pub const FIRST_CREDIT_BYTES: u64 = 64 << 10;
-/// What a stream may have waiting however little it is served. It keeps the door from running dry between two grants.
+/// What a stream may have waiting however little it is served. It keeps the admission queue from running dry between two grants.
 pub(crate) const BACKLOG_BYTES_MIN: usize = 8 << 10;
 /// The most of the window's free room that one stream is offered. Credit cannot be taken back if the window then shrinks.
-/// But it must last for the client's round trip, and a stand-in may be in another region.
+/// But it must last for the client's round trip, and a failover validator may be in another region.
 pub(crate) const OFFERED_BYTES_MAX: usize = 2 << 20;
 
 /// The longest that a stream with pulses is silent while it is owed an answer. They carry its grants too.

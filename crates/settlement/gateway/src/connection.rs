@@ -136,8 +136,11 @@ async fn secure(socket: Socket, tls: TlsAcceptor, home: &Home) -> Option<TlsStre
         Ok(secured) => Some(secured),
         Err((error, mut socket)) => {
             tracing::debug!(%error, "a client was not admitted");
-            // A probe that only connects and leaves has not been refused.
-            if error.kind() == io::ErrorKind::InvalidData {
+            // A probe that only connects and leaves has not been refused, nor has a client that refuses this validator.
+            let cause = error.get_ref().and_then(|its| its.downcast_ref());
+            if error.kind() == io::ErrorKind::InvalidData
+                && !matches!(cause, Some(rustls::Error::AlertReceived(_)))
+            {
                 home.note_stranger();
             }
             // Closing with data unread resets the connection, and the client loses the alert that says why.

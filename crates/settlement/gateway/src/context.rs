@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
-use switchyard_door::Door;
+use switchyard_door::AdmissionQueue;
 use switchyard_types::NetworkId;
 
 use crate::access::Access;
-use crate::errands::Errands;
 use crate::limits::SUBMIT_STREAMS_MAX;
 use crate::places::Places;
 use crate::private::OpenRecords;
+use crate::proxy::Proxy;
 use crate::read::{BlockCache, Freshness, RowsCache, Turns};
 use crate::room::Room;
 use crate::submit::{Pending, Ticket, Waiting};
@@ -28,7 +28,7 @@ pub struct Context {
     pub room: Arc<Room>,
     pub access: Arc<Access>,
     pub submit_streams: Places,
-    pub door: Door<Ticket>,
+    pub admission_queue: AdmissionQueue<Ticket>,
     pub batch_interval_us: AtomicU64,
     pub clock_wait: parking_lot::Mutex<switchyard_engine::ClockWait>,
     pub is_slow: AtomicBool,
@@ -37,7 +37,7 @@ pub struct Context {
     pub waiting: Waiting,
     pub freshness: Freshness,
     pub turns: Turns,
-    pub errands: Errands,
+    pub proxy: Proxy,
     pub threads: Threads,
     pub blocks: BlockCache,
     pub rows: RowsCache,
@@ -52,11 +52,11 @@ impl Context {
         Self {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
-            errands: Errands::new(&room, history.handoffs().committee(&sources.genesis)),
+            proxy: Proxy::new(&room, history.handoffs().committee(&sources.genesis)),
             room,
             access: Access::start(sources.figures.clone(), &threads),
             submit_streams: Places::new(SUBMIT_STREAMS_MAX),
-            door: Door::new(config.clients_bytes),
+            admission_queue: AdmissionQueue::new(config.clients_bytes),
             batch_interval_us: AtomicU64::new(0),
             clock_wait: Default::default(),
             is_slow: AtomicBool::new(false),
@@ -76,7 +76,10 @@ impl Context {
     }
 
     pub fn buffered_bytes(&self) -> [(&'static str, usize); 2] {
-        [("clients", self.door.reserved_bytes()), ("connections", self.room.allowance.held_bytes())]
+        [
+            ("clients", self.admission_queue.reserved_bytes()),
+            ("connections", self.room.allowance.held_bytes()),
+        ]
     }
 
     /// A refusal that carries the height that this validator has reached.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use switchyard_api::{Cause, RecoverReply, RecoverRequest, Refusal};
 use switchyard_engine::Input;
-use switchyard_types::*;
+use switchyard_types::{
+    Approved, Decision, EpochChain, Generation, Genesis, Handoff, Handoffs, Signature, ValidatorId, Verified,
+};
 
 use crate::context::Context;
 

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use switchyard_api::Cause;
 use switchyard_engine::{DropReason, ReadVerdict};
-use switchyard_types::*;
+use switchyard_types::{BatchId, Commit};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::context::Context;
@@ -72,7 +72,7 @@ impl Events {
         for ticket in tickets {
             // Room can vanish while a batch is checked, as when a failed view's batches return to the pool.
             let refused = match cause == Cause::Busy && ticket.stream.has_credit() {
-                true => self.context.door.push(Instant::now(), ticket.stream, vec![ticket]),
+                true => self.context.admission_queue.push(Instant::now(), ticket.stream, vec![ticket]),
                 false => vec![ticket],
             };
             refused.into_iter().for_each(|ticket| ticket.refuse(self.context.refusal(cause, detail)));

@@ -11,14 +11,14 @@ use switchyard_api::{Testimony, WitnessRequest};
 use switchyard_engine::wire::Message;
 use switchyard_engine::{DropReason, EngineStatus, Input, ReadVerdict, Room};
 use switchyard_replica::{Memory, Reader};
-use switchyard_types::*;
+use switchyard_types::{BatchId, Commit, Committee, Genesis, Roster, SecretKey, ValidatorId};
 use tokio::sync::{mpsc, watch};
 
 use crate::context::Context;
 use crate::events::{Event, Events};
 use crate::submit::{Intake, Junk, Retries, Waiting};
 use crate::threads::Threads;
-use crate::{ApiFigures, Tls, errands, read, server};
+use crate::{ApiFigures, Tls, proxy, read, server};
 
 pub struct Config {
     pub me: ValidatorId,
@@ -52,7 +52,7 @@ pub enum Seat {
     Validator {
         /// It signs nothing here but answers to `Witness`.
         key: Box<SecretKey>,
-        /// Sends a peer a [`Message::Errand`].
+        /// Sends a peer a [`Message::ProxiedRequest`].
         send: Box<dyn Fn(ValidatorId, Message) + Send + Sync>,
     },
     /// It takes no submissions, and its engine is given only [`Input::Read`]. The function has a validator testify.
@@ -88,7 +88,7 @@ pub enum Stage {
     /// From when a stream has used up its credit until it is sent more.
     Credit,
     /// From the arrival of a batch's first submission until the batch is cut.
-    Door,
+    AdmissionQueue,
     /// From then until the engine is given it.
     Intake,
     /// From then until its commit.
@@ -154,23 +154,23 @@ impl Gateway {
         self.tell(Event::ReadSettled { token, verdict });
     }
 
-    pub fn take_errand(&self, peer: ValidatorId, bytes: &[u8]) {
-        errands::take(&self.context, peer, bytes);
+    pub fn take_proxied_request(&self, peer: ValidatorId, bytes: &[u8]) {
+        proxy::take(&self.context, peer, bytes);
     }
 
     /// Until this validator has a block, it gives `take` the unchecked roster of one peer after another.
     pub fn ask_for_directions(&self, take: impl Fn(Roster) + Send + 'static) {
-        self.context.threads.readers.spawn(errands::ask_for_directions(self.context.clone(), take));
+        self.context.threads.readers.spawn(proxy::ask_for_directions(self.context.clone(), take));
     }
 
     /// Call it whenever the link to a peer comes up or goes down.
     pub fn set_link(&self, peer: ValidatorId, is_up: bool) {
-        self.context.errands.set_link(peer, is_up);
+        self.context.proxy.set_link(peer, is_up);
     }
 
     /// Call it when the members have changed.
     pub fn reseat(&self, members: Committee) {
-        self.context.errands.reseat(members);
+        self.context.proxy.reseat(members);
     }
 
     /// Call it with the engine's `is_slow()` after every flush.
@@ -186,7 +186,7 @@ impl Gateway {
 
     /// Whether every submission that it has taken has been answered.
     pub fn owes_nothing(&self) -> bool {
-        self.context.door.reserved_bytes() == 0
+        self.context.admission_queue.reserved_bytes() == 0
     }
 
     /// Call it with the engine's `batch_interval()` after every flush.
@@ -198,7 +198,7 @@ impl Gateway {
 
     /// Call it with the engine's `intake()` after every flush.
     pub fn set_intake(&self, intake: Result<Room, DropReason>) {
-        self.context.door.set_intake(intake);
+        self.context.admission_queue.set_intake(intake);
     }
 
     /// Takes the engine's `clock_wait()`.
@@ -206,13 +206,13 @@ impl Gateway {
         *self.context.clock_wait.lock() = wait;
     }
 
-    /// Call it with the engine's `is_line_queueing()` after every flush.
-    pub fn set_line_queueing(&self, is_queueing: bool) {
-        self.context.turns.line.is_queueing.store(is_queueing, std::sync::atomic::Ordering::Relaxed);
+    /// Call it with the engine's `is_uplink_queueing()` after every flush.
+    pub fn set_uplink_queueing(&self, is_queueing: bool) {
+        self.context.turns.uplink.is_queueing.store(is_queueing, std::sync::atomic::Ordering::Relaxed);
     }
 
     pub fn is_short_of_memory(&self) -> bool {
-        self.context.door.is_short_of_memory()
+        self.context.admission_queue.is_short_of_memory()
     }
 
     /// Its terms of the buffer cap.
@@ -227,7 +227,7 @@ impl Gateway {
 
 impl Drop for Gateway {
     fn drop(&mut self) {
-        self.context.door.close();
+        self.context.admission_queue.close();
         self.events.send(Event::Stop).ok();
         self.server.take().map(JoinHandle::join);
     }

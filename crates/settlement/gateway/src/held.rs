@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use switchyard_door::{Allowance, Charge};
+use switchyard_limits::{Allowance, Charge};
 
 use crate::view::EncodedFinality;
 

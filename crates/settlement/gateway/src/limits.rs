@@ -38,7 +38,7 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
-/// On a slow line, a ping waits behind the replies that are on their way.
+/// On a slow uplink, a ping waits behind the replies that are on their way.
 pub const KEEPALIVE_WAIT_MAX: Duration = Duration::from_secs(60);
 pub const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
 /// A stream is closed when its client takes no message for this long, and its connection less than so many bytes.
@@ -59,7 +59,7 @@ pub const MESSAGE_SUBMISSIONS_MAX: usize = 4096;
 pub const SUBMISSION_BYTES_MIN: usize = 32 + 64 + 16;
 /// A message of answers is closed once it passes this.
 pub const ANSWERS_BYTES_TARGET: usize = 64 << 10;
-/// A refusal at the door, until it is in a message.
+/// A refusal at admission, until it is in a message.
 pub const REFUSAL_BYTES: usize = 256;
 
 /// The engine ends every batch sooner. This frees the room of one that it never does.
@@ -88,7 +88,7 @@ pub const HANDOFF_READS_PER_SECOND_MAX: u32 = 1_000;
 /// All observers' downloads together. A request takes a further turn for each so many bytes that it reads.
 pub const FETCHES_PER_SECOND_MAX: u32 = 1_000;
 pub const FETCH_TURN_BYTES: usize = 96 << 10;
-/// What history may always take of the line, however long payments queue on it.
+/// What history may always take of the uplink, however long payments queue on it.
 pub const HISTORY_BYTES_PER_SECOND_MIN: f64 = 500e3;
 /// How long a read waits for its turn if it is among those that a connection may have in flight, and how long otherwise.
 pub const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -138,18 +138,18 @@ pub const LAG_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub const RECENT_FINALITIES_MAX: usize = 256;
 pub const RECENT_FINALITIES_BYTES_MAX: usize = 2 << 20;
 
-/// The tenths of the connections' room from which peers take their shares for errands, and those that they can borrow.
-pub const ERRAND_POOL_TENTHS: usize = 3;
-pub const ERRAND_SPARE_TENTHS: usize = 1;
+/// The tenths of the connections' room from which peers take their shares for proxied requests, and those that they can borrow.
+pub const PROXY_POOL_TENTHS: usize = 3;
+pub const PROXY_SPARE_TENTHS: usize = 1;
 /// Further questions for one peer wait.
-pub const ERRANDS_PER_PEER_MAX: usize = 8;
-pub const ERRAND_PIECE_BYTES: usize = 32 << 10;
+pub const PROXIED_REQUESTS_PER_PEER_MAX: usize = 8;
+pub const PROXY_PIECE_BYTES: usize = 32 << 10;
 /// Each part that has arrived counts as this much more, which also covers the task that it starts.
-pub const ERRAND_PART_OVERHEAD_BYTES: usize = 2 << 10;
-pub const ERRAND_ANSWER_BYTES_MAX: usize = 2 << 20;
+pub const PROXY_PART_OVERHEAD_BYTES: usize = 2 << 10;
+pub const PROXY_ANSWER_BYTES_MAX: usize = 2 << 20;
 /// The room in which the replies for one peer are made. Once made, they count against its share.
-pub const ERRAND_REPLIES_BYTES_MAX: usize = 4 << 20;
-pub const ERRAND_PIECE_WAIT_MAX: Duration = Duration::from_secs(3);
-pub const ERRAND_TIME_MAX: Duration = Duration::from_secs(60);
+pub const PROXY_REPLIES_BYTES_MAX: usize = 4 << 20;
+pub const PROXY_PIECE_WAIT_MAX: Duration = Duration::from_secs(3);
+pub const PROXY_TIME_MAX: Duration = Duration::from_secs(60);
 /// How long a peer may have loans before others come first. The longest answer takes this over a round trip of 150 ms.
-pub const ERRAND_TURN: Duration = Duration::from_secs(10);
+pub const PROXY_TURN: Duration = Duration::from_secs(10);

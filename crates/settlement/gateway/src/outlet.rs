@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prost::Message;
-use switchyard_door::Charge;
+use switchyard_limits::Charge;
 use tokio::sync::mpsc;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;

@@ -7,7 +7,7 @@ use switchyard_trust::Role;
 use switchyard_types::Glance;
 use tonic::Request;
 
-pub const RESTRICTED: &str = "only the record of a member that has been suspended since a loss admits this client. It may give \
+pub const RESTRICTED: &str = "only the record of a member that has been suspended since a rollback admits this client. It may give \
      orders, but can neither pay nor read accounts or blocks until that member runs `switchyard member resume`";
 
 pub fn is_restricted<T>(request: &Request<T>) -> bool {

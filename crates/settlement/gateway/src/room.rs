@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::Mutex;
-use switchyard_door::{Allowance, Charge};
+use switchyard_limits::{Allowance, Charge};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
@@ -31,13 +31,13 @@ pub struct Room {
 /// It lasts until its connection's bytes are free.
 struct Place {
     all: Arc<Allowance>,
-    standing: Arc<Mutex<Standing>>,
+    activity: Arc<Mutex<Activity>>,
     /// None once the connection has been told to close.
     task: Option<AbortHandle>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
+enum Activity {
     /// It has not been served yet, and may be a stranger's.
     Newcomer,
     IdleSince(Instant),
@@ -75,7 +75,7 @@ pub struct Caller {
     /// The part that rule 2 looks at. It leaves out this API's streams, which have limits of their own.
     pub calls: Arc<Allowance>,
     sorts: [Arc<Allowance>; CallSort::Other as usize + 1],
-    standing: Arc<Mutex<Standing>>,
+    activity: Arc<Mutex<Activity>>,
     pub hidden: Mutex<Hidden>,
     /// All that its socket has read and written.
     pub read_bytes: AtomicUsize,
@@ -126,8 +126,8 @@ impl Room {
             oldest.expect("only so many have places").close();
         }
         let caller = Caller::new(self);
-        let (all, standing) = (caller.all.clone(), caller.standing.clone());
-        places.push(Place { all, standing, task: Some(serve(Arc::new(caller))) });
+        let (all, activity) = (caller.all.clone(), caller.activity.clone());
+        places.push(Place { all, activity, task: Some(serve(Arc::new(caller))) });
     }
 
     /// Rule 4. Returns whether there is a place now.
@@ -138,11 +138,11 @@ impl Room {
         if taken.len() < self.connections_max {
             return true;
         }
-        let is_idle = |place: &&mut Place| matches!(*place.standing.lock(), Standing::IdleSince(since) if since.elapsed() >= IDLE_TIME_MIN);
+        let is_idle = |place: &&mut Place| matches!(*place.activity.lock(), Activity::IdleSince(since) if since.elapsed() >= IDLE_TIME_MIN);
         taken
             .into_iter()
             .filter(is_idle)
-            .min_by_key(|place| *place.standing.lock())
+            .min_by_key(|place| *place.activity.lock())
             .map(Place::close)
             .is_some()
     }
@@ -172,7 +172,7 @@ impl Place {
     }
 
     fn is_newcomer(&self) -> bool {
-        *self.standing.lock() == Standing::Newcomer
+        *self.activity.lock() == Activity::Newcomer
     }
 
     fn close(&mut self) {
@@ -182,14 +182,14 @@ impl Place {
 
 impl Caller {
     pub fn new(room: &Arc<Room>) -> Self {
-        let (all, standing) = (room.allowance.part(), Arc::new(Mutex::new(Standing::Newcomer)));
+        let (all, activity) = (room.allowance.part(), Arc::new(Mutex::new(Activity::Newcomer)));
         let (unread, tables, calls) = (all.charge(0), all.charge(0), all.part());
         Self {
             room: room.clone(),
             all: all.clone(),
             sorts: std::array::from_fn(|_| calls.part()),
             calls,
-            standing,
+            activity,
             hidden: Mutex::new(Hidden { unread_calls: 0, unread, open_calls: 0, ended_calls: 0, tables }),
             read_bytes: 0.into(),
             written_bytes: 0.into(),
@@ -207,11 +207,11 @@ impl Caller {
     /// Rule 4. A call comes only after the TLS handshake, so it shows that the client is authorised. The error is
     /// the number of places, when all are in use.
     pub fn begin_call(&self) -> Result<(), usize> {
-        let is_newcomer = *self.standing.lock() == Standing::Newcomer;
+        let is_newcomer = *self.activity.lock() == Activity::Newcomer;
         if is_newcomer && !self.room.make_place() {
             return Err(self.room.connections_max);
         }
-        *self.standing.lock() = Standing::Calling;
+        *self.activity.lock() = Activity::Calling;
         Ok(())
     }
 
@@ -223,9 +223,9 @@ impl Caller {
 
     /// Its last open call has ended.
     pub fn rest(&self) {
-        let standing = &mut *self.standing.lock();
-        if *standing == Standing::Calling {
-            *standing = Standing::IdleSince(Instant::now());
+        let activity = &mut *self.activity.lock();
+        if *activity == Activity::Calling {
+            *activity = Activity::IdleSince(Instant::now());
         }
     }
 

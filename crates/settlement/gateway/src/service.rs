@@ -88,20 +88,20 @@ impl Validator for Service {
         self.require_unrestricted_unless(&request, restricted::may_get_accounts)?;
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         if request.get_ref().height.is_some() {
-            self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+            self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         }
         reply(read::accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
         self.require_unrestricted(&request)?;
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         reply(read::block(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
         self.require_unrestricted_unless(&request, restricted::may_get_receipt)?;
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         reply(read::receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -126,7 +126,7 @@ impl Validator for Service {
 
     async fn get_line(&self, request: Request<LineRequest>) -> Reply<LineReply> {
         self.require_unrestricted(&request)?;
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         reply(read::line_receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -145,7 +145,7 @@ impl Validator for Service {
         request: Request<MemberAccountsRequest>,
     ) -> Reply<MemberAccountsReply> {
         self.require_unrestricted(&request)?;
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         reply(read::member_accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -170,7 +170,7 @@ impl Validator for Service {
         if request.get_ref().close {
             self.require_writer(&request)?;
         }
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         reply(read::height_at(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -194,13 +194,13 @@ impl Validator for Service {
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
         self.require_unrestricted(&request)?;
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         reply(read::follow::blocks(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
         self.require_unrestricted(&request)?;
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         let (caller, checker, span) = (caller(&request), Checker::of(&request), request.into_inner());
         match span.in_pieces {
             true => reply(read::follow::commits_in_pieces(&self.0, caller, checker, span)),
@@ -210,13 +210,13 @@ impl Validator for Service {
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
         self.require_unrestricted(&request)?;
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         reply(read::movements_digest(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
         self.require_unrestricted(&request)?;
-        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         reply(read::movements(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 }

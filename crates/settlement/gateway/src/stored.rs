@@ -8,7 +8,10 @@ use bytes::Bytes;
 use indexmap::IndexMap;
 use switchyard_api::{Cause, ReceiptReply, Refusal};
 use switchyard_replica::ReadError;
-use switchyard_types::*;
+use switchyard_types::{
+    Block, Content, Cut, EpochNumber, Glance, Height, Inclusion, Lookup, MerkleTree, Name, Scope, Step,
+    SubmissionId, encode,
+};
 
 use crate::context::Context;
 use crate::held::{HeldFinalities, charged};

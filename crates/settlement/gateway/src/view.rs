@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use switchyard_types::*;
+use switchyard_types::{Commit, EpochNumber, Finality, Handoff, Handoffs, Height, encode};
 use tokio::sync::watch;
 
 use crate::limits::{RECENT_FINALITIES_BYTES_MAX, RECENT_FINALITIES_MAX};

@@ -11,7 +11,14 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
 use switchyard_ledger::{Decided, Ledger, Prepared, Preparer, Restore, Restorer};
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, Action, Anchor, Approvable, Approved, BankNames, Batch, BatchRef, Certificate, Claim,
+    Commit, Committee, Content, Digest, EpochChain, EpochNumber, Execution, Fate, FaultModel, Generation,
+    Genesis, Height, InstitutionId, InstitutionPost, Line, LineDetail, LineRef, Operation, Proposal,
+    ProposalContent, PublicKey, RegistryChange, RegistryMotion, RegistryOrder, Round, SEAL, Sequence,
+    Signature, Slot, Statement, Step, Submission, SubmissionId, Terms, TestKey, TestNetwork, Timestamp, Tip,
+    Transfer, ValidatorId, encode,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -1,6 +1,9 @@
 //! The orders that open an account, freeze it, give it another key, or raise its key's fence.
 
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, CurrencyId, FormatVersion, HolderCell, INSTITUTION_FENCES, Outcome, PublicKey,
+    ReserveCell, Timestamp, ValidatorId, limits,
+};
 
 use crate::lines::{Verdict, require};
 use crate::register::Stamp;

@@ -5,7 +5,9 @@ use std::convert::Infallible;
 use switchyard_crypto::prefetch;
 use switchyard_parallel as parallel;
 use switchyard_types::limits::CURRENCIES_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    ACCOUNTS_MAX, Account, AccountId, HolderCell, Posting, ReserveCell, Table, ValidatorId,
+};
 
 use crate::column::Column;
 use crate::keys::{FoundingKeys, Keys};

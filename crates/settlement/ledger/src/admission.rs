@@ -1,7 +1,10 @@
 //! Whether a submission enters a block. One that does not leaves no trace in the state.
 
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, Action, After, Content, EpochConfig, Fate, FormatVersion, ImportStep, LineRef,
+    MemberOrder, Outcome, PublicKey, Registry, Scope, Submission, Timestamp, ValidatorId,
+};
 
 use crate::governance::Governance;
 use crate::memo::id_key;
@@ -23,7 +26,7 @@ pub fn is_of_generation(content: &Content, epoch: &EpochConfig) -> bool {
 
 /// For a submission that has authority. Only the keys of accounts have fences.
 ///
-/// A higher number than the key's is no good either, since it may be from a raise that a loss has undone.
+/// A higher number than the key's is no good either, since it may be from a raise that a rollback has undone.
 pub fn check_fence(
     content: &Content,
     registry: &Registry,

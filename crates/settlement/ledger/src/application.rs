@@ -1,7 +1,7 @@
 //! The ledger as the consensus core sees it.
 
 use switchyard_application::{Application, Fetcher, Snapshot, Unreadable};
-use switchyard_types::*;
+use switchyard_types::{Batch, Commit, Execution, Fate, Header, Proposal, Step, Submission};
 
 use crate::{Decided, Fetched, Ledger};
 

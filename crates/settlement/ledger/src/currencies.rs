@@ -1,9 +1,12 @@
-//! Currencies: their supply, their issuers, and their pause after an accepted loss.
+//! Currencies: their supply, their issuers, and their pause after an accepted rollback.
 
 use std::sync::Arc;
 
 use switchyard_types::limits::CURRENCIES_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    ACCOUNTS_MAX, Account, AccountId, Action, Content, Currency, CurrencyId, CurrencyMotion, FormatVersion,
+    FoundingCurrency, HolderCell, Line, LineRef, Note, Operation, Outcome, Scope, Transfer,
+};
 
 use crate::accounts::Accounts;
 use crate::lines::{Verdict, require};
@@ -106,7 +109,7 @@ impl State {
         }
     }
 
-    /// A loss may have undone a redemption for which cash has left. Only the issuer can know.
+    /// A rollback may have undone a redemption for which cash has left. Only the issuer can know.
     pub fn pause_currencies(&mut self) {
         Arc::make_mut(&mut self.currencies).iter_mut().for_each(|each| each.paused |= each.issuer.is_some());
     }

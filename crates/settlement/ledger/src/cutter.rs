@@ -3,7 +3,11 @@
 use std::sync::Arc;
 
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountOrder, Action, Approvable, Approved, BatchStart, CurrencyId, Digest, Electorate, EpochConfig,
+    Execution, Extensions, Fate, FormatVersion, Header, MemberApplication, MemberOrder, Outcome, Proposal,
+    RegistryOrder, Timestamp, ValidatorId,
+};
 
 use crate::admission::Admission;
 use crate::entries::Entries;
@@ -51,8 +55,8 @@ pub struct Cutter<'a> {
     unapproved: Vec<ValidatorId>,
     /// There is none before version 4.
     overdue_money: Option<OverdueMoney>,
-    /// A loss has given leavers their seats back. Their keys and accounts must not act, so all wait until they have left again.
-    completes_a_loss: bool,
+    /// A rollback has given leavers their seats back. Their keys and accounts must not act, so all wait until they have left again.
+    completes_a_rollback: bool,
     /// The headers whose roots are taken on trust.
     known: &'a [Header],
     /// Its headers are drafts.
@@ -78,7 +82,7 @@ impl<'a> Cutter<'a> {
         execution.outcomes.reserve_exact(prepared.transfers());
         execution.starts.reserve_exact(proposal.batches.len());
         Self {
-            completes_a_loss: state.governance.epoch.is_completing_a_loss(),
+            completes_a_rollback: state.governance.epoch.is_completing_a_rollback(),
             state,
             versions,
             proposal,
@@ -116,10 +120,10 @@ impl<'a> Cutter<'a> {
                 records = &records[candidate.operation_count()..];
             }
         }
-        if let Some(loss) = self.proposal.loss() {
-            self.state.accounts.retire_below(loss.next_account);
+        if let Some(rollback) = self.proposal.rollback() {
+            self.state.accounts.retire_below(rollback.next_account);
             self.state.pause_currencies();
-            self.state.keep_orders(&loss.salvage);
+            self.state.keep_orders(&rollback.salvage);
         }
         // A recovery's block holds no entries.
         if self.proposal.round.is_decided() || self.release_overdue(since).is_some() {
@@ -131,8 +135,12 @@ impl<'a> Cutter<'a> {
     /// None if the epoch ends before the last release.
     fn release_overdue(&mut self, since: Timestamp) -> Option<()> {
         for overdue in self.state.overdue(since, self.block.stamp.time) {
-            if let Some(release) = overdue.release {
+            if let Some(mut release) = overdue.release {
                 self.make_room(1)?;
+                if self.state.follows(FormatVersion::V5) {
+                    // It follows from the random id of every submission so far, and no institution sees them all.
+                    release = release.salted(&self.versions.newest().outline.ids.chain);
+                }
                 let submission = release.submission(self.block.stamp.time, self.state.generation());
                 let line = submission.content.lines().next().expect("a release has a line");
                 self.state.settle(line, Ok(Outcome::Released));
@@ -168,7 +176,8 @@ impl<'a> Cutter<'a> {
             Err(fate) => return Some(fate),
         };
         let content = &candidate.submission.content;
-        if self.completes_a_loss && !matches!(content.action, Action::Rejoin(_) | Action::Upgrade { .. }) {
+        if self.completes_a_rollback && !matches!(content.action, Action::Rejoin(_) | Action::Upgrade { .. })
+        {
             return Some(Fate::Full);
         }
         if self.overdue_money.as_ref().is_some_and(|money| self.state.needs_overdue_money(content, money)) {

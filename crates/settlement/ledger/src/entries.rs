@@ -1,6 +1,9 @@
 //! The entries of a block, which are hashed only after it has ended.
 
-use switchyard_types::*;
+use switchyard_types::{
+    BlockRows, Content, Height, InstitutionId, Leaves, MerkleTree, Outcome, Registry, RowsMark, Submission,
+    each_concerned, encode,
+};
 
 use crate::accounts::Accounts;
 use crate::prepare::{Place, Prepared};

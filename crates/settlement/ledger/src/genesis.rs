@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::thread;
 
 use switchyard_types::limits::{CURRENCIES_MAX, EXPONENT_MAX, VALIDATORS_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    ACCOUNTS_MAX, Account, AccountId, Currency, CurrencyId, FaultModel, FormatVersion, FoundingCurrency,
+    GENESIS_VERSION, Genesis, Member, PublicKey, UNCOVERED_GENESIS, ValidatorId,
+};
 
 const ACCOUNTS_PER_THREAD_MIN: usize = 1000;
 

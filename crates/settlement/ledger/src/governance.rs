@@ -6,7 +6,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::limits::PROTOCOL_NAME_BYTES_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    Activation, Committee, Digest, Epoch, EpochConfig, FaultModel, FormatVersion, Header, Height, Leaver,
+    MembershipChange, MembershipMotion, Motion, OperatorChange, Outcome, Proposal, PublicKey, Rejoin,
+    Rollback, Rollout, Switch, Timestamp, ValidatorId, limits,
+};
 
 use crate::register::Stamp;
 use crate::seats::{Debts, POSTS, REJOINS, REKEYS, Seat, VALIDATOR_REST_MIN};
@@ -38,7 +42,7 @@ pub struct Governance {
     rekeys: Debts,
     posts: Debts,
     membership_waiting: Option<MembershipMotion>,
-    /// It has bytes only once a loss has suspended the members, so earlier states keep their roots.
+    /// It has bytes only once a rollback has suspended the members, so earlier states keep their roots.
     pub suspension: Suspension,
 }
 
@@ -131,7 +135,7 @@ impl Governance {
     }
 
     fn is_changing_members(&self) -> bool {
-        self.membership_waiting.is_some() || self.epoch.is_completing_a_loss()
+        self.membership_waiting.is_some() || self.epoch.is_completing_a_rollback()
     }
 
     /// Whether another validator's new key waits, or still rests at `time`. A rest is as long as an id may be early,
@@ -294,7 +298,7 @@ impl Governance {
         }
         let committee = self.committee();
         let activated = self.rollout.is_due(committee).then(|| ended.version.next());
-        let regained = proposal.loss().and_then(|loss| loss.version);
+        let regained = proposal.rollback().and_then(|rollback| rollback.version);
         if let Some(version) = activated.max(regained).filter(|version| *version > ended.version) {
             (self.epoch.version, self.rollout) = (version, Rollout::default());
         }
@@ -321,14 +325,14 @@ impl Governance {
             self.rekeys.forgive(member);
             self.posts.forgive(member);
         }
-        if let Some(loss) = proposal.loss() {
-            self.take_loss(&loss, last_block.height);
-            self.epoch.suspend_for(&loss, ended.version, last_block.height);
+        if let Some(rollback) = proposal.rollback() {
+            self.take_rollback(&rollback, last_block.height);
+            self.epoch.suspend_for(&rollback, ended.version, last_block.height);
             self.suspension.begin(&self.epoch, last_block.height);
         }
         self.epoch.follow(ended, parent, proposal);
         if !proposal.round.is_decided() {
-            self.epoch.confirm_loss(ended, parent);
+            self.epoch.confirm_rollback(ended, parent);
         }
         change
     }
@@ -357,8 +361,8 @@ impl Governance {
 
     /// An admission lapses if lost blocks may have given its number out. Any motion lapses if members are to leave again,
     /// since it was weighed without that.
-    fn take_loss(&mut self, loss: &Loss, height: Height) {
-        self.epoch.take_loss(loss, height);
+    fn take_rollback(&mut self, rollback: &Rollback, height: Height) {
+        self.epoch.take_rollback(rollback, height);
         let (retired, has_leavers) =
             (self.seats.len()..self.epoch.validators.len(), !self.epoch.leavers().is_empty());
         self.membership_waiting.take_if(|motion| has_leavers || retired.contains(&motion.member.index()));

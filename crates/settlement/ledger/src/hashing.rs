@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use switchyard_types::*;
+use switchyard_types::{Digest, Execution, MerkleTree, Peaks};
 
 use crate::entries::Entries;
 use crate::prepare::Prepared;

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{
+    Digest, FirstUse, ImportMotion, ImportStep, ImportedName, OldPart, Outcome, Scope, ValidatorId,
+};
 
 use crate::Ledger;
 use crate::state::State;

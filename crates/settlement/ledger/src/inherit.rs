@@ -1,6 +1,6 @@
 //! Starts a ledger from the state that an earlier version's ledger leaves.
 
-use switchyard_types::*;
+use switchyard_types::{Account, Epoch, Genesis, Header, Height, Salvage, Timestamp};
 
 use crate::Ledger;
 use crate::accounts::Accounts;
@@ -22,7 +22,7 @@ pub struct Inheritance<'a> {
     pub may_lack_names: bool,
     /// It may lack those of members' orders too.
     pub may_lack_names_of_orders: bool,
-    /// Empty unless the block is that of a loss.
+    /// Empty unless the block is that of a rollback.
     pub salvage: Salvage,
 }
 

@@ -4,7 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use switchyard_types::limits::{INSTITUTIONS_MAX, SETTLEMENT_ACCOUNTS_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, AccountOrder, BankNames, Height, HolderCell, INSTITUTION_FENCES, Institution,
+    InstitutionId, InstitutionPost, OPENING_FENCE, Outcome, Restriction, Timestamp, ValidatorId,
+};
 
 use crate::lines::{Verdict, require};
 use crate::register::Stamp;
@@ -19,7 +22,7 @@ const OF_POSTS: usize = 0;
 const OF_SIGN_OFFS: usize = 1;
 
 impl State {
-    /// The member whose keeper freezes and re-keys the account, and resumes it after a loss.
+    /// The member whose keeper freezes and re-keys the account, and resumes it after a rollback.
     pub fn answering_member(&self, holder: HolderCell) -> ValidatorId {
         self.registry().open_record(holder.institution).map_or(holder.member, |record| record.sponsor)
     }

@@ -1,6 +1,6 @@
 //! Tells ahead of execution which submissions no block could include.
 
-use switchyard_types::*;
+use switchyard_types::{AccountId, Action, Fate, LineRef, MemberOrder, Submission};
 
 use crate::Ledger;
 use crate::admission::{check_fence, is_of_generation};

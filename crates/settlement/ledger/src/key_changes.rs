@@ -8,7 +8,10 @@
 //! such a key until its fence has been raised again.
 
 use switchyard_types::limits::ID_EARLY_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, AccountOrder, Action, Fate, FormatVersion, LineRef, MemberOrder, Note, Outcome, PublicKey,
+    Scope, Submission, SubmissionId, Timestamp,
+};
 
 use crate::memo::{ID_MEMO_BYTES, KeyChange, key_change_key};
 use crate::register::{Extent, KEY_BYTES, Key, Stamp};
@@ -146,7 +149,7 @@ impl State {
         let is_outdated = |account: AccountId| {
             born <= buckets[account.0 as usize % BUCKETS] + ID_EARLY_MAX
                 && time_of(KeyChange::Regained, account).is_some_and(|gained| {
-                    // A later loss of the key is of an earlier generation. The bounds do not cover it, and they differ
+                    // A later rollback of the key is of an earlier generation. The bounds do not cover it, and they differ
                     // between validators, so it must not count.
                     let lost = time_of(KeyChange::Lost, account).filter(|lost| *lost <= gained);
                     born < gained || lost.is_some_and(|lost| born <= lost + ID_EARLY_MAX)

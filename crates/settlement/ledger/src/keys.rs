@@ -1,7 +1,7 @@
 //! The accounts' keys, each kept once with its fence. A key stays while an account has it, and for good once its
 //! fence has been raised, so that the fence holds for every account that gets the key later.
 
-use switchyard_types::*;
+use switchyard_types::{KeyCell, NO_MEMBER, PublicKey, Table, ValidatorId};
 
 use crate::column::Undo;
 use crate::index::{Index, PART_ENTRIES};

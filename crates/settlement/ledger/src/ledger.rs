@@ -5,7 +5,10 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Account, Batch, Commit, Epoch, EpochNumber, Execution, Genesis, Header, Height, Proposal, ProposalId,
+    Step,
+};
 
 use crate::accounts::Accounts;
 use crate::cutter::Cutter;

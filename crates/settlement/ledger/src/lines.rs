@@ -1,7 +1,9 @@
 //! Executes a submission's lines. An operation's rule only checks it and keeps its records. The money then moves by
 //! [`LineRef::postings`], so whoever reads a block knows exactly what the ledger did.
 
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Build, Content, Digest, HolderCell, Line, LineRef, Operation, Outcome, Transfer,
+};
 
 use crate::register::Stamp;
 use crate::state::State;

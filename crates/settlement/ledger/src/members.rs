@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
-use switchyard_types::*;
+use switchyard_types::{
+    Committee, Contact, Digest, HolderCell, Membership, MembershipMotion, Outcome, REGISTRY_PAGE, Registry,
+    RegistryMark, Roster, RosterMark, Timestamp, ValidatorId, encode,
+};
 
 use crate::Ledger;
 use crate::lines::{Verdict, require};

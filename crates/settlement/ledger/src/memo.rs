@@ -4,7 +4,7 @@
 //! conflict, and neither of those moves money.
 
 use switchyard_crypto::{HashDomain, hash_each};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Digest, PublicKey, Scope, SubmissionId};
 
 use crate::register::Key;
 

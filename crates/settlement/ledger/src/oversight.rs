@@ -1,7 +1,10 @@
 //! The overseer's appointment, its orders, and what its restrictions stop.
 
 use switchyard_types::limits::RESTRICTIONS_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, HolderCell, Outcome, Oversight, RegistryChange, RegistryMotion, RegistryOrder,
+    Restriction, Target, ValidatorId,
+};
 
 use crate::lines::{Verdict, require};
 use crate::register::Stamp;
@@ -46,7 +49,7 @@ impl State {
         });
     }
 
-    /// For the block of a loss. An overseer that had retired before has given no order in the lost blocks.
+    /// For the block of a rollback. An overseer that had retired before has given no order in the lost blocks.
     pub fn await_overseer(&mut self) {
         if let Some(overseer) = self.oversight().overseer.filter(|its| self.committee().has(*its)) {
             self.appoint(Some(overseer), true);

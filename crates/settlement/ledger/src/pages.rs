@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use switchyard_crypto::{hash_each, prefetch};
-use switchyard_types::*;
+use switchyard_types::{Digest, STATE_LEAF, STATE_NODE, Siblings};
 
 pub const PAGE_DEPTH: usize = 4;
 pub const PAGE_LEAVES: usize = 1 << (2 * PAGE_DEPTH);

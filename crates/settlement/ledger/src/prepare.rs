@@ -5,7 +5,10 @@ use std::ops::Range;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use switchyard_crypto::prefetch;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Batch, Content, Digest, Glance, Submission, SubmissionDecoder, Transfer,
+    contents_marks,
+};
 
 use crate::junk::may_change_keys;
 use crate::memo::{ID_MEMO_BYTES, id_keys};

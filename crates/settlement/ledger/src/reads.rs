@@ -4,7 +4,11 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, AccountProof, CurrenciesProof, Digest, Height, HoldId, HoldProof, HoldRecord,
+    HolderCell, InstitutionId, LabelTail, LeafProof, Registry, Roster, Scope, SubmissionId, Table,
+    ValidatorId,
+};
 
 use crate::Ledger;
 use crate::memo::id_key;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
-use switchyard_types::*;
+use switchyard_types::{Digest, Height, Timestamp};
 
 use crate::index::{Index, PART_ENTRIES, WARMED_MAX};
 

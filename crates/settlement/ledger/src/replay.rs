@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, AccountOrder, Action, Block, Entry, INSTITUTION_FENCES, MemberOrder, Outcome,
+    Posting, PublicKey, Salvage, StandingOrder, ValidatorId,
+};
 
 /// Each is None for as long as it does not exist.
 pub type FollowedAccounts = BTreeMap<AccountId, Option<Account>>;
@@ -44,7 +47,7 @@ impl Replay {
         }
     }
 
-    /// Applies the orders that a loss has kept, which its block does not list.
+    /// Applies the orders that a rollback has kept, which its block does not list.
     pub fn keep(&mut self, accounts: &mut FollowedAccounts, salvage: &Salvage) {
         for &(member, ref kept) in &salvage.orders {
             let (account, order) = match *kept {

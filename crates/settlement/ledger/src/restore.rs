@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 pub use switchyard_application::PieceError;
 use switchyard_application::{Restore, StateSize};
 use switchyard_parallel as parallel;
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, Digest, Genesis, KeyCell, PublicKey, Table, Tip};
 
 use crate::Ledger;
 use crate::accounts::Words;

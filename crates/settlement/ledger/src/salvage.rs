@@ -1,11 +1,11 @@
 //! Gives the standing orders of lost blocks again, in the block of the recovery.
 
-use switchyard_types::*;
+use switchyard_types::{HolderCell, NO_MEMBER, Salvage, StandingOrder};
 
 use crate::state::State;
 
 impl State {
-    /// An order is passed over only if the loss has undone its account, or the admission of the member that posted it. Lost
+    /// An order is passed over only if the rollback has undone its account, or the admission of the member that posted it. Lost
     /// blocks may have changed an account's keeper, or made room for its key, so neither is asked about. A [`Replay`](crate::Replay)
     /// could not ask either.
     pub fn keep_orders(&mut self, salvage: &Salvage) {

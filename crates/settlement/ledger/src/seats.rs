@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{Outcome, PublicKey, Timestamp, ValidatorId};
 
 /// After a validator's rejoin takes effect, its next is [`Outcome::TooSoon`] for this long. So too for keys.
 pub const VALIDATOR_REST_MIN: Duration = Duration::from_secs(5);

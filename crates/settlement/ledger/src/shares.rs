@@ -21,7 +21,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{
+    ACCOUNTS_MAX, Action, Committee, Content, Fate, HolderCell, NO_MEMBER, PublicKey, Scope, Timestamp,
+    ValidatorId,
+};
 
 use crate::memo::{ID_MEMO_BYTES, turn_key};
 use crate::names::{NameLimits, day_of};

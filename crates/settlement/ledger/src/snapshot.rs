@@ -13,7 +13,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_application::{Lend, Snapshot, StateSize};
-use switchyard_types::*;
+use switchyard_types::{Height, Siblings, Table, encode};
 
 use crate::Ledger;
 use crate::accounts::Words;

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Currency, Digest, FormatVersion, FoundingCurrency, Generation, Genesis, Header, Member,
+    NetworkId, Peaks, StateSummary, Table, Timestamp, currencies_digest,
+};
 
 use crate::accounts::Accounts;
 use crate::column::Changes;

@@ -1,9 +1,12 @@
-//! What waits for the members after a loss of version 5.
+//! What waits for the members after a rollback of version 5.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Committee, CurrencyId, EpochConfig, FaultModel, Height, HolderCell, Outcome, ValidatorId,
+    ValidatorSet,
+};
 
 use crate::lines::{Verdict, require};
 use crate::state::State;
@@ -12,15 +15,15 @@ use crate::state::State;
 pub struct Suspension {
     /// By the member that has opened the accounts. So those of a leaver wait even if their new keeper has resumed its own.
     members: ValidatorSet,
-    /// The members of the loss's time, until a quorum of them has resumed. Any such quorum has an honest member that knows of each
-    /// motion which the loss has undone. A later newcomer need not know of it.
+    /// The members of the rollback's time, until a quorum of them has resumed. Any such quorum has an honest member that knows of each
+    /// motion which the rollback has undone. A later newcomer need not know of it.
     awaited: ValidatorSet,
-    /// For each currency that a loss has left without an issuer, the last that it had.
+    /// For each currency that a rollback has left without an issuer, the last that it had.
     pub dismissed: BTreeMap<CurrencyId, AccountId>,
 }
 
 impl Suspension {
-    /// Suspends everybody, if the block at `height` is that of a loss which has begun this `epoch`.
+    /// Suspends everybody, if the block at `height` is that of a rollback which has begun this `epoch`.
     pub fn begin(&mut self, epoch: &EpochConfig, height: Height) {
         if epoch.last_suspension() == Some(height) {
             self.members = (0..epoch.validators.len() as u16).map(ValidatorId).collect();
@@ -41,7 +44,7 @@ impl State {
         self.oversight().is_awaited || suspended.contains(member) && self.has_keeper(member)
     }
 
-    /// A number that a loss has retired has no accounts, and no keeper either.
+    /// A number that a rollback has retired has no accounts, and no keeper either.
     fn has_keeper(&self, member: ValidatorId) -> bool {
         self.added.members.roster.keeper(member).is_some_and(|keeper| self.committee().has(keeper))
     }

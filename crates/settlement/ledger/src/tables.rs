@@ -1,7 +1,7 @@
 //! All the [`Table`]s together: closing a block, undoing it, and reading any of them as it was some blocks ago.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{Digest, LeafProof, Siblings, Table};
 
 use crate::accounts::{Accounts, Words};
 use crate::column::{Capture, Changes, Column, Undo};

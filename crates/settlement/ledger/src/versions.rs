@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::Height;
 
 use crate::hashing::{Draft, Hasher, Pending};
 use crate::state::Version;

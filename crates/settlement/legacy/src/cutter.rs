@@ -6,9 +6,9 @@ use std::sync::Arc;
 use crate::admission::Admission;
 use crate::formats::*;
 use crate::governance::Governance;
-use crate::losses;
 use crate::memo::Candidate;
 use crate::register::Stamp;
+use crate::rollbacks;
 use crate::state::{State, Version};
 
 /// About how many transfers are decoded, and pulled into the cache, before the first of them is applied.
@@ -26,7 +26,8 @@ struct OpenBlock {
 
 impl OpenBlock {
     fn after(parent: &Header, proposal: &Proposal, state: &mut State, keeps_names: bool) -> Self {
-        let stamp = Stamp { height: parent.height.next(), time: losses::block_time(proposal, parent.time) };
+        let stamp =
+            Stamp { height: parent.height.next(), time: rollbacks::block_time(proposal, parent.time) };
         state.revise(proposal, stamp.time);
         state.forget_ids(stamp.time);
         if !keeps_names {
@@ -98,7 +99,7 @@ impl<'a> Cutter<'a> {
                 self.execution.fates.push(fate);
             }
         }
-        self.state.accounts.retire_below(losses::next_account(self.proposal));
+        self.state.accounts.retire_below(rollbacks::next_account(self.proposal));
         self.close_block(true);
         Execution { batches_used: batches.len() as u32, ..self.execution }
     }

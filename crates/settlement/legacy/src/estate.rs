@@ -5,10 +5,10 @@ use std::sync::Arc;
 use crate::Ledger;
 use crate::formats::*;
 use crate::governance::Governance;
-use crate::losses::next_account;
 use crate::memo::{ID_MEMO_BYTES, NameMemo};
 use crate::names::NamePage;
 use crate::register::Stamp;
+use crate::rollbacks::next_account;
 use crate::state::State;
 
 /// What the old ledger leaves to its successor. Quotas and rations are not part of it, and start afresh.
@@ -40,10 +40,11 @@ fn last_header(state: &State, parent: &Header, proposal: &Proposal) -> Header {
     let mut next = Governance::clone(&state.governance);
     (next.epoch.version, next.epoch.operators) = (FormatVersion::V3, state.operators().to_vec());
     next.begin_epoch(ended, stamp, &parent_hash, proposal);
-    // Release 0.7.0 applied none of this, and made no loss that names version 4.
-    if let Some(loss) = proposal.loss().filter(|loss| loss.version >= Some(FormatVersion::V4)) {
-        next.epoch.take_loss(&loss, stamp.height);
-        next.epoch.suspend_for(&loss, ended.version, stamp.height);
+    // Release 0.7.0 applied none of this, and made no rollback that names version 4.
+    if let Some(rollback) = proposal.rollback().filter(|rollback| rollback.version >= Some(FormatVersion::V4))
+    {
+        next.epoch.take_rollback(&rollback, stamp.height);
+        next.epoch.suspend_for(&rollback, ended.version, stamp.height);
     }
     next.epoch.follow(ended, &parent_hash, proposal);
     Header {
@@ -68,7 +69,7 @@ fn last_header(state: &State, parent: &Header, proposal: &Proposal) -> Header {
 }
 
 impl Estate<'_> {
-    /// If the block is a recovery that accepts a loss, the numbers that it retires come last.
+    /// If the block is a recovery that accepts a rollback, the numbers that it retires come last.
     pub fn accounts(&self) -> impl Iterator<Item = switchyard_types::Account> {
         let accounts = &self.state.accounts;
         let ids = (0..accounts.count.max(self.next_account)).map(AccountId);

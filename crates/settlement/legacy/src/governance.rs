@@ -7,8 +7,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::formats::*;
-use crate::losses;
 use crate::register::Stamp;
+use crate::rollbacks;
 use crate::seats::{Debts, REJOINS, REKEYS, Seat, VALIDATOR_REST_MIN};
 
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
@@ -217,7 +217,7 @@ impl Governance {
             self.added.rekeys.forgive(member);
         }
         if !self.epoch.has_signers_of(ended) || proposal.round.is_decided() {
-            self.epoch.begin_era(&losses::era_seed(proposal, parent));
+            self.epoch.begin_era(&rollbacks::era_seed(proposal, parent));
         }
     }
 }

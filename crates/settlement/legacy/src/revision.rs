@@ -2,15 +2,15 @@
 //!
 //! Blocks of earlier releases must execute as they did, so the rules hold from the first block of version 2 whose
 //! proposal asks for [them](Rules::Revised), and then for good. Only the state says so, and clients do not read it.
-//! A loss that that release accepted outdates ids in version 1 as well.
+//! A rollback that that release accepted outdates ids in version 1 as well.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::formats::*;
-use crate::losses;
 use crate::names::OrderQuota;
+use crate::rollbacks;
 use crate::state::State;
 
 /// The state that the revised rules keep.
@@ -46,12 +46,12 @@ impl State {
 
     /// Opens a block of `proposal`, whose time is `now`.
     pub fn revise(&mut self, proposal: &Proposal, now: Timestamp) {
-        let is_due = self.version() >= FormatVersion::V2 || losses::accepted_at(proposal).is_some();
+        let is_due = self.version() >= FormatVersion::V2 || rollbacks::accepted_at(proposal).is_some();
         if proposal.rules() == Rules::Revised && is_due {
             self.added.revision.0.get_or_insert_default();
         }
         let Some(Revised { ids_from, .. }) = &mut self.added.revision.0 else { return };
-        match losses::accepted_at(proposal) {
+        match rollbacks::accepted_at(proposal) {
             Some(rank) if proposal.time == Timestamp(0) => *ids_from = rank,
             // An id that is dated by this block has its millisecond.
             Some(_) => *ids_from = Timestamp(now.0 - now.0 % 1000),
@@ -64,7 +64,7 @@ impl State {
     }
 
     /// Whether it may rest on blocks that have been given up: it is tied to another era, or is from before the members last
-    /// accepted a loss. A validator's own requests rest on no block.
+    /// accepted a rollback. A validator's own requests rest on no block.
     pub fn is_outdated(&self, Content { id, action, .. }: &Content) -> bool {
         (self.added.revision.0.as_ref())
             .is_some_and(|revised| id.time() < revised.ids_from || !suits(id, self.governance.epoch.era))

@@ -6,7 +6,11 @@ use std::time::{Duration, Instant};
 
 use switchyard_engine::LedgerJob;
 use switchyard_replica::*;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Anchor, Batch, BatchRef, Certificate, Claim, Commit, Committee, Content, EpochNumber,
+    Fate, FaultModel, Generation, Name, Proposal, ProposalContent, PublicKey, Round, SEAL, Signature, Slot,
+    Statement, Step, Submission, SubmissionId, Terms, TestNetwork, Time, Timestamp, Transfer, ValidatorId,
+};
 
 const ACCOUNTS: u32 = 100_000;
 const BLOCK: u64 = 500;

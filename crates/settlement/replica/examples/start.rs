@@ -13,7 +13,12 @@ use rand_chacha::ChaCha8Rng;
 use switchyard_engine::LedgerJob;
 use switchyard_parallel::Crew;
 use switchyard_replica::*;
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, Action, Anchor, Batch, BatchRef, Certificate, Claim, Commit, Committee, Content,
+    Digest, EpochNumber, FaultModel, Generation, Line, LineDetail, Operation, Proposal, ProposalContent,
+    PublicKey, Record, Round, SEAL, Signature, Slot, Statement, Step, Submission, SubmissionId, Terms,
+    TestNetwork, Time, Timestamp, Transfer, ValidatorId,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -9,7 +9,10 @@ use std::sync::Arc;
 use switchyard_application::{Application, Fetcher, PieceError, Restore, Snapshot, StateSize, Unreadable};
 use switchyard_ledger::{self as live, Decided, Inheritance, Ledger, NamePage, Prepared, ReadError, Reading};
 use switchyard_legacy as legacy;
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, Batch, Commit, Execution, Fate, FaultModel, FormatVersion, Genesis, Header, Height,
+    Leaves, Proposal, Rules, Step, Submission, Tip, encode,
+};
 
 use crate::archive::Archive;
 
@@ -25,7 +28,7 @@ struct Old {
     genesis: Genesis,
     shelf: Option<Arc<Archive>>,
     /// The live ledger after the upgrade's block that was executed last.
-    heir: Option<Ledger>,
+    new_ledger: Option<Ledger>,
 }
 
 pub enum Fetched {
@@ -52,7 +55,7 @@ impl AnyLedger {
     }
 
     fn old(genesis: &Genesis, ledger: legacy::Ledger) -> Self {
-        Self(Stage::Old(Box::new(Old { ledger, genesis: genesis.clone(), shelf: None, heir: None })))
+        Self(Stage::Old(Box::new(Old { ledger, genesis: genesis.clone(), shelf: None, new_ledger: None })))
     }
 
     /// The ledger at `tip`. `feed` must give the restorer every piece of the snapshot there, or fail.
@@ -221,8 +224,8 @@ impl Old {
     fn upgrade(&mut self, proposal: &Proposal) -> Execution {
         let mut execution = Execution::without_blocks(proposal);
         let Some(estate) = self.ledger.bequeath(proposal) else { return execution };
-        // A rival's heir goes first, so that memory never holds three ledgers.
-        self.heir = None;
+        // A rival's new ledger goes first, so that memory never holds three ledgers.
+        self.new_ledger = None;
         let (first_page, pages) = estate.name_pages();
         let inheritance = Inheritance {
             header: estate.header.clone(),
@@ -230,16 +233,16 @@ impl Old {
             ids: &mut estate.ids(),
             may_lack_names: estate.may_lack_names(),
             may_lack_names_of_orders: estate.may_lack_names_of_orders(),
-            salvage: proposal.loss().map(|loss| loss.salvage).unwrap_or_default(),
+            salvage: proposal.rollback().map(|rollback| rollback.salvage).unwrap_or_default(),
             name_pages: (first_page, pages.into_iter().map(|page| same_page(&page)).collect()),
         };
-        let mut heir = Ledger::inherit(&self.genesis, inheritance);
+        let mut new_ledger = Ledger::inherit(&self.genesis, inheritance);
         if let Some(shelf) = self.shelf.clone() {
-            heir = heir.with_shelf(shelf);
+            new_ledger = new_ledger.with_shelf(shelf);
         }
-        execution.headers.push(heir.certified().clone());
+        execution.headers.push(new_ledger.certified().clone());
         execution.trees.push(Leaves::default().into_tree());
-        self.heir = Some(heir);
+        self.new_ledger = Some(new_ledger);
         execution
     }
 }
@@ -283,8 +286,9 @@ impl Application for AnyLedger {
             Stage::Old(old) => match commit.headers().next_back().filter(|last| !last.is_before_upgrade()) {
                 None => old.ledger.commit(commit),
                 Some(last) => {
-                    let heir = old.heir.take().filter(|heir| heir.certified() == last);
-                    *self = heir.expect("a commit's steps are the oldest executed ones").into();
+                    let new_ledger =
+                        old.new_ledger.take().filter(|new_ledger| new_ledger.certified() == last);
+                    *self = new_ledger.expect("a commit's steps are the oldest executed ones").into();
                 }
             },
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_store::{Disk, StoreError};
-use switchyard_types::*;
+use switchyard_types::{NetworkId, Time};
 
 use crate::slots::{Slots, unless_damaged};
 

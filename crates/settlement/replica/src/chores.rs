@@ -102,10 +102,10 @@ impl Chores {
 
     /// Inputs may be dropped when too many wait.
     pub fn download(&mut self, now: Time, input: DownloadInput) -> Result<(), StoreError> {
-        if let DownloadInput::Reseated(company) = &input {
-            self.download.company = **company;
-            self.mender.reseat(**company);
-            self.repair.reseat(self.settings.me, **company);
+        if let DownloadInput::Reseated(latest_committee) = &input {
+            self.download.latest_committee = **latest_committee;
+            self.mender.reseat(**latest_committee);
+            self.repair.reseat(self.settings.me, **latest_committee);
         }
         if let DownloadInput::Behind = input {
             self.mender.rest(now);

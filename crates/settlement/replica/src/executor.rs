@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use switchyard_application::{Application, Unreadable};
 use switchyard_engine::LedgerJob;
 use switchyard_ledger::{Decided, Prepared, Preparer};
-use switchyard_types::*;
+use switchyard_types::{Batch, Commit, Execution, Height, Proposal, Step};
 
 use crate::any_ledger::Fetched;
 use crate::archive::Archive;

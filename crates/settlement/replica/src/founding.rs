@@ -4,7 +4,7 @@
 //! accounts and the note's length, the note, and then pages of accounts. It is a copy, which can be made again.
 
 use switchyard_store::{Disk, File, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, encode};
 
 const FILE: &str = "founding";
 const DRAFT: &str = "founding.draft";

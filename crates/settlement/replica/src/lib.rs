@@ -51,7 +51,7 @@ pub use portable::{Export, NamePage, NameShelf, Offer, SnapshotPart, SnapshotSou
 pub use reader::Reader;
 pub use serve::Served;
 pub use settings::Settings;
-pub use snapshot::SnapshotPace;
+pub use snapshot::SnapshotThrottle;
 pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_ledger::{Decided, Preparer};
 pub use switchyard_store::{

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use switchyard_store::{Disk, Disks, Preamble, StoreError};
-use switchyard_types::*;
+use switchyard_types::{
+    Approved, Decision, Electorate, EpochChain, Generation, Genesis, Handoffs, KEYS_PER_MEMBER_MAX,
+    Knowledge, NetworkId, OrderEvidence, Record, Round, encode,
+};
 
 use crate::Executor;
 use crate::orders::Orders;
@@ -281,6 +284,10 @@ fn parse(mut stored: &[u8], genesis: &Genesis) -> Option<Kept> {
 #[cfg(test)]
 mod tests {
     use switchyard_store::MemoryDisk;
+    use switchyard_types::{
+        Approvable, Committee, Digest, FaultModel, Frontier, Height, Sequence, TestKey, TestNetwork,
+        Timestamp, ValidatorId,
+    };
 
     use super::*;
 

@@ -1,7 +1,7 @@
 //! Reads of the book of names. They may wait for the disk, but hold no lock on the ledger meanwhile.
 
 use switchyard_ledger::{BookRecord, Ledger, NameKey, Names, ReadError, Unreadable};
-use switchyard_types::*;
+use switchyard_types::{Height, Scope};
 
 use crate::Reader;
 

@@ -12,7 +12,7 @@ use switchyard_store::{
     Base, Disks, History, Point, ReadError, Scan, Store, StoreError, follows, has_room, oldest_before_start,
     prune_before_start, tip_after,
 };
-use switchyard_types::*;
+use switchyard_types::{Account, Commit, FaultModel, Genesis, Header, Height, Recovered, Time};
 
 use crate::archive::{Keeper, Repair};
 use crate::bookmark::Bookmark;
@@ -220,7 +220,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         history: history.cached(),
         last_before_hole: blocked.as_ref().map(|tip| tip.anchor.id),
         catalog: catalog.clone(),
-        pace: executor.trigger.pace(),
+        throttle: executor.trigger.throttle(),
     };
     let download = Download::new(&reader, recovered.epochs.clone(), settings);
     let bookmark = Bookmark::open(&disks.data, "scrubbed-names", &origins.network)?;

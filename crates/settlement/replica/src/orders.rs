@@ -1,36 +1,40 @@
-//! The proofs of the newest standing orders. They outlast the data, so that a loss can keep those orders.
+//! The proofs of the newest standing orders. They outlast the data, so that a rollback can keep those orders.
 
 use std::collections::BTreeMap;
 
 use switchyard_ledger::Ledger;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Contact, EpochChain, GenerationPlace, Handoffs, MemberOrder, NetworkId, OrderEvidence,
+    OrderProof, OrderSubject, Proposal,
+};
 
 /// About so many orders on accounts fit a decision.
 const ACCOUNT_ORDERS_MAX: usize = 1024;
-/// A loss that goes back past an earlier one keeps all that that one did, so few are needed.
-const LOSSES_MAX: usize = 16;
+/// A rollback that goes back past an earlier one keeps all that that one did, so few are needed.
+const ROLLBACKS_MAX: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Orders {
     proofs: BTreeMap<OrderSubject, OrderProof>,
     /// Oldest first.
-    losses: Vec<Proposal>,
+    rollbacks: Vec<Proposal>,
     pub is_unsaved: bool,
 }
 
 impl Orders {
     pub fn all(&self) -> impl Iterator<Item = OrderEvidence> {
         let orders = self.proofs.values().cloned().map(Box::new).map(OrderEvidence::Order);
-        self.losses.iter().cloned().map(OrderEvidence::Loss).chain(orders)
+        self.rollbacks.iter().cloned().map(OrderEvidence::Rollback).chain(orders)
     }
 
     pub fn note(&mut self, evidence: OrderEvidence, network: &NetworkId, handoffs: &Handoffs) {
         match evidence {
             OrderEvidence::Order(proof) => self.note_order(*proof, network, handoffs),
-            OrderEvidence::Loss(proposal) if self.losses.iter().any(|its| its.id() == proposal.id()) => {}
-            OrderEvidence::Loss(proposal) => {
-                self.losses.push(proposal);
-                self.losses.drain(..self.losses.len().saturating_sub(LOSSES_MAX));
+            OrderEvidence::Rollback(proposal)
+                if self.rollbacks.iter().any(|its| its.id() == proposal.id()) => {}
+            OrderEvidence::Rollback(proposal) => {
+                self.rollbacks.push(proposal);
+                self.rollbacks.drain(..self.rollbacks.len().saturating_sub(ROLLBACKS_MAX));
                 self.is_unsaved = true;
             }
         }
@@ -84,7 +88,7 @@ impl Orders {
                         present.update(Contact::clone(parts));
                     }
                 }
-                // A retirement has cleared this part, and a loss may give the seat back.
+                // A retirement has cleared this part, and a rollback may give the seat back.
                 if ledger.roster().departures.iter().any(|its| its.member == member) {
                     kept.client_certificates.clone_from(&present.client_certificates);
                 }
@@ -111,9 +115,14 @@ impl Orders {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{
+        Action, Committee, Content, Entry, FaultModel, Finality, Generation, Height, Inclusion, Outcome,
+        PublicKey, Signature, Submission, SubmissionId, Terms, TestNetwork, Timestamp, ValidatorId,
+    };
+
     use super::*;
 
-    /// The file is written whole, and a decision must fit one proposal. The suspension after a loss covers older orders.
+    /// The file is written whole, and a decision must fit one proposal. The suspension after a rollback covers older orders.
     #[test]
     fn a_validator_remembers_the_newest_orders_on_accounts() {
         let genesis =

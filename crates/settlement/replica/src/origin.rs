@@ -2,7 +2,7 @@
 
 use switchyard_ledger::{DeltaBase, Ledger};
 use switchyard_store::{Base, Disks, Point, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Account, Digest, FaultModel, Genesis, Handoffs, Height, NetworkId, ProofError, Tip};
 
 use crate::AnyLedger;
 use crate::archive::Archive;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use switchyard_ledger::{FollowedAccounts as Accounts, PieceError, Replay, fences_in_snapshot};
 use switchyard_legacy::next_account;
 use switchyard_store::{ReadError, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, Height, PublicKey};
 
 use crate::activity::ANY_ACCOUNT;
 use crate::snapshot::{Listed, SnapshotFile};
@@ -52,8 +52,8 @@ impl Reader {
                 {
                     reached = block.header.height;
                     replay.follow(&mut accounts, &block);
-                    if let Some(loss) = step.proposal.loss() {
-                        replay.keep(&mut accounts, &loss.salvage);
+                    if let Some(rollback) = step.proposal.rollback() {
+                        replay.keep(&mut accounts, &rollback.salvage);
                     }
                 }
             }

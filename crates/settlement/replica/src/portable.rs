@@ -8,7 +8,7 @@ pub use switchyard_engine::wire::Offer;
 pub use switchyard_ledger::NamePage;
 use switchyard_ledger::Shelf;
 use switchyard_store::{Base, Disks, Meter, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Digest, EpochChain, FaultModel, Genesis, Height, NetworkId, ProofError, encode};
 
 use crate::archive::{Archive, Keeper};
 use crate::download::Landing;

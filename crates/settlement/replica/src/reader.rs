@@ -5,11 +5,11 @@ use std::sync::{Arc, mpsc};
 use parking_lot::RwLock;
 use switchyard_ledger::ReadError as LedgerError;
 use switchyard_store::{History, ReadError};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, Finality, Genesis, Height, ProposalId};
 
 use crate::archive::Archive;
 use crate::snapshot::Catalog;
-use crate::{Activity, AnyLedger, Deputy, FoundingFile, SnapshotPace};
+use crate::{Activity, AnyLedger, Deputy, FoundingFile, SnapshotThrottle};
 
 /// How many accounts are read before the executor gets the ledger back.
 const ACCOUNTS_PER_LOCK: usize = 256;
@@ -26,7 +26,7 @@ pub struct Reader {
     pub(crate) archive: Arc<Archive>,
     pub(crate) activity: Arc<Activity>,
     pub(crate) catalog: Arc<Catalog>,
-    pub(crate) pace: SnapshotPace,
+    pub(crate) throttle: SnapshotThrottle,
 }
 
 impl Reader {
@@ -35,8 +35,8 @@ impl Reader {
     }
 
     /// For whoever gives this replica its commits.
-    pub fn snapshot_pace(&self) -> SnapshotPace {
-        self.pace.clone()
+    pub fn snapshot_throttle(&self) -> SnapshotThrottle {
+        self.throttle.clone()
     }
 
     pub fn activity(&self) -> &Activity {

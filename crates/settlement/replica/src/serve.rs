@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use switchyard_engine::wire::*;
 use switchyard_store::{Meter, Point, ReadError};
-use switchyard_types::*;
+use switchyard_types::{Batch, BatchId, Certificate, Height, Sequence, encode, limits};
 
 use crate::Reader;
 use crate::download::{Reply, newest_snapshot, snapshot_piece};

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_store::{Disk, File, Preamble, StoreError};
-use switchyard_types::*;
+use switchyard_types::{NetworkId, encode};
 
 /// The checksum and the length of the value.
 pub(crate) const SLOT_HEAD_BYTES: usize = 8;

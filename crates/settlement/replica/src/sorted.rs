@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_store::{Disk, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Digest, NetworkId};
 
 use crate::slots::{SLOT_HEAD_BYTES, Slots};
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_store::{Disk, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Height, NetworkId, Time};
 
 use crate::slots::{Slots, unless_damaged};
 
@@ -89,6 +89,8 @@ impl Tenure {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::encode;
+
     use super::*;
 
     #[test]

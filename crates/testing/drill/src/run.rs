@@ -16,7 +16,7 @@ use switchyard_harness::ports::Host;
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::Spec;
 use switchyard_harness::workload::{Shape, Workload};
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Height, ValidatorId};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;

@@ -7,7 +7,10 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use switchyard_client::Client;
 use switchyard_harness::workload::Workload;
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Committee, Content, Digest, Finality, Header, Submission, SubmissionId, TestKey, TestNetwork,
+    Time, Transfer, ValidatorId,
+};
 
 use crate::record::{Event, Metrics, Recorder};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use switchyard_client::{Client, Error, now};
-use switchyard_types::*;
+use switchyard_types::{Committee, NetworkId, TestNetwork, Timestamp, ValidatorSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 

@@ -11,14 +11,14 @@ use std::time::Duration;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Client, Error, FinalBlock, Proofs};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, Digest, Header, Height, SubmissionId, TestNetwork, ValidatorId};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use crate::cited::Cited;
-use crate::cited::{News, Readings};
+use crate::cited::{News, Reading, Readings};
 use crate::lane::on_every_core;
 use crate::model::Holding;
 use crate::nearby::Nearby;
@@ -221,7 +221,11 @@ impl Checker {
     fn judge_readings(&mut self) {
         for (account, found) in self.readings.remove(&self.height()).unwrap_or_default() {
             let replayed = self.replay.model.accounts.get(account).unwrap_or_default();
-            self.compare_balances(&[account], &[Holding { balance: found, ..replayed }]);
+            let found = match found {
+                Reading::Spendable(balance) => Holding { balance, ..replayed },
+                Reading::Whole(holding) => holding,
+            };
+            self.compare_balances(&[account], &[found]);
             self.findings.balances_compared += 1;
         }
     }

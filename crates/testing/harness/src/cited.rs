@@ -9,9 +9,17 @@ use switchyard_client::Confirmation;
 use switchyard_types::{AccountId, Digest, Height, SubmissionId};
 
 use crate::check::Findings;
+use crate::model::Holding;
+
+/// What a read has shown of an account.
+#[derive(Clone, Copy)]
+pub(crate) enum Reading {
+    Spendable(u64),
+    Whole(Holding),
+}
 
 /// Balances as reads have shown them, by the height of the read.
-pub(crate) type Readings = BTreeMap<Height, Vec<(AccountId, u64)>>;
+pub(crate) type Readings = BTreeMap<Height, Vec<(AccountId, Reading)>>;
 
 /// What the answers have said since the replay last asked.
 pub(crate) struct News {
@@ -102,12 +110,12 @@ impl Cited {
         self.newest.get()
     }
 
-    pub(crate) fn note_read(&mut self, floor: Height, account: AccountId, answer: Option<(Height, u64)>) {
+    pub(crate) fn note_read(&mut self, floor: Height, account: AccountId, answer: Option<(Height, Reading)>) {
         match answer {
             Some((height, _)) if height < floor => {
                 self.findings.wrong(format!("a read at height {height} followed a receipt at {floor}"))
             }
-            Some((height, balance)) => self.readings.entry(height).or_default().push((account, balance)),
+            Some((height, reading)) => self.readings.entry(height).or_default().push((account, reading)),
             None => {}
         }
     }
@@ -127,7 +135,7 @@ mod tests {
         let mut cited = Cited::after(Height(7), 1);
         for (height, wrong) in [(7, 0), (6, 1)] {
             let floor = Floors::new(cited.newest.clone()).begin();
-            cited.note_read(floor, AccountId(0), Some((Height(height), 0)));
+            cited.note_read(floor, AccountId(0), Some((Height(height), Reading::Spendable(0))));
             assert_eq!(cited.findings.wrong, wrong);
         }
     }

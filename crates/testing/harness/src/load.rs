@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use switchyard_client::{Cause, Client, Confirmation, Error, Finished, Pipeline};
-use switchyard_types::*;
+use switchyard_types::{Committee, Outcome, Submission, ValidatorId};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use switchyard_client::{Cause, Client, Error, FinalBlock, Proofs};
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, Height, HoldRecord, ValidatorId};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, timeout_at};
 

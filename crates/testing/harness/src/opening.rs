@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use switchyard_client::{Client, Error};
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Currency, CurrencyId, Genesis, Height, TestNetwork};
 
 use crate::check::Findings;
 use crate::model::{Accounts, Holding, Model, supplies};

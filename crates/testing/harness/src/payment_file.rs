@@ -2,8 +2,8 @@
 
 use parking_lot::Mutex;
 use switchyard_client::{Client, Confirmation, Job};
+use switchyard_types::TestKey;
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
-use switchyard_types::*;
 use tokio::time::{Instant, sleep_until};
 
 use crate::bench::{Plan, Progress};

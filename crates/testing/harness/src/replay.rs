@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use switchyard_types::limits::{BLOCK_TRANSFERS_MAX, ID_EARLY_MAX, ID_LATE_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Block, Content, Entry, Header, Height, LineRef, Outcome, Scope, Submission,
+    SubmissionId, Timestamp,
+};
 
 use crate::model::Model;
 
@@ -115,6 +118,10 @@ impl Replay {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use switchyard_types::{
+        Committee, Digest, FaultModel, Generation, Genesis, Terms, TestKey, TestNetwork, Transfer,
+    };
+
     use super::*;
 
     const TEST: TestNetwork = TestNetwork::new(1, 2, 10);

@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Content, Digest, Line, LineDetail, Name, NetworkId, Operation, SecretKey, Submission,
+    SubmissionId, Terms, TestKey, TestNetwork, Timestamp, Transfer, hold_id,
+};
 use tokio::sync::mpsc;
 
 use crate::lane::{spawn_thread, thread_time};

@@ -9,7 +9,9 @@ use switchyard_node::test_keys::{ACCOUNT_KEYS_FILE, account_keys};
 pub use switchyard_node::test_network::validator_folder;
 use switchyard_node::tls::{self, KeySource};
 use switchyard_node::{ApiTls, Config, NodeError, TestSettings, Wan};
-use switchyard_types::*;
+use switchyard_types::{
+    Committee, FaultModel, FormatVersion, Genesis, TestKey, TestNetwork, Timestamp, ValidatorId,
+};
 
 use crate::ports::Host;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Client, Error, FileError};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Committee, Height, Transfer, ValidatorSet};
 
 use crate::load::{Answer, Verdict};
 use crate::nearby::Nearby;

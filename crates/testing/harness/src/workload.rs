@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Exp, Zipf};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Committee, Transfer, ValidatorId, ValidatorSet};
 
 use crate::schedule::{Form, Planned, PlannedRead, ReadKind, SLICE, Schedule};
 pub use crate::shape::Shape;

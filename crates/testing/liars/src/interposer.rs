@@ -4,11 +4,11 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{Deal, Engine, Recipient};
-use switchyard_lies::{Letter, Liar};
+use switchyard_engine::{Dispersal, Engine, Recipient};
+use switchyard_lies::{Envelope, Liar};
 use switchyard_node::{Direct, Interposer};
 use switchyard_transport::Transport;
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Height, Time, ValidatorId};
 
 pub struct Lying {
     pub liar: Liar,
@@ -24,8 +24,8 @@ impl Interposer for Lying {
         if self.liar.is_lying { self.liar.send(to, frame) } else { transport.send(to, lane, frame) }
     }
 
-    fn deal(&mut self, transport: &mut Transport, deal: &Deal) {
-        if self.liar.is_lying { self.liar.deal(deal) } else { Direct.deal(transport, deal) }
+    fn disperse(&mut self, transport: &mut Transport, dispersal: &Dispersal) {
+        if self.liar.is_lying { self.liar.disperse(dispersal) } else { Direct.disperse(transport, dispersal) }
     }
 
     /// Nobody lies in a crash epoch, which promises nothing against it.
@@ -33,7 +33,7 @@ impl Interposer for Lying {
         self.liar.is_lying = engine.epochs().current().config.model == FaultModel::Byzantine
             && (self.liar.is_lying || engine.status(now).height >= self.from_height);
         self.liar.turn(now, engine);
-        while let Some(Letter { to, lane, frame }) = self.liar.take_due() {
+        while let Some(Envelope { to, lane, frame }) = self.liar.take_due() {
             // A forgery may have outgrown its lane.
             let lane = if frame.len() <= lane.frame_bytes_max() { lane } else { Lane::Bulk };
             to.into_iter().for_each(|peer| transport.send(Recipient::One(peer), lane, &frame));

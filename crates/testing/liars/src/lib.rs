@@ -12,7 +12,7 @@ use std::path::PathBuf;
 pub use switchyard_lies::Kind;
 use switchyard_lies::{Cast, Dice, Liar};
 use switchyard_node::{Config, NodeError};
-use switchyard_types::*;
+use switchyard_types::{EpochChain, Genesis, Height, TestNetwork, ValidatorId, ValidatorSet};
 
 use crate::interposer::Lying;
 use crate::sockets::{Deaf, Hoard};

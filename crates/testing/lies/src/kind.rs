@@ -58,19 +58,19 @@ pub enum Kind {
     TwoFaced,
     /// Builds true quorums from all that it overhears, and sends them by every route
     Parrot,
-    /// Passes on no piece and no quorum
+    /// Passes on no shard and no quorum
     DeadRelay,
     /// Passes them on late or not at all, but never so often that it is dropped
     FickleRelay,
-    /// Alters or replays the pieces and quorums that it passes on
+    /// Alters or replays the shards and quorums that it passes on
     ForgingRelay,
-    /// Plays old pieces back to everybody
+    /// Plays old shards back to everybody
     Echo,
-    /// Asks everybody for every piece, and blames the honest relays
+    /// Asks everybody for every shard, and blames the honest relays
     Beg,
-    /// Deals no pieces to its honest neighbours, so that they are blamed
+    /// Disperses no shards to its honest neighbours, so that they are blamed
     ShortDeal,
-    /// Deals pieces that rebuild differently for each validator
+    /// Disperses shards that rebuild differently for each validator
     Misdeal,
     /// Gives each validator another plan of who relays what
     FalsePlan,
@@ -86,21 +86,21 @@ pub enum Kind {
     CheatClients,
     /// Names a validator that does not exist in its panels, or as the source of a batch
     Strangers,
-    /// Fills its parcels with batches of one byte
+    /// Fills its payloads with batches of one byte
     Crumbs,
     /// Offers snapshots whose handoff has no seals
     Unseal,
     /// Keeps the only certificate of a block, and says that it has pruned the block
     FeignPruning,
-    /// Names rival heirs, or an heir to only some, and goes on proposing
+    /// Names rival transferees, or a transferee to only some, and goes on proposing
     Bequeath,
     /// Passes nothing on to a third of the validators, and blames the honest relays
     SelectiveRelay,
     /// Passes everything on as late as it can without being blamed
     LateRelay,
-    /// Passes on one piece every few milliseconds, so that more always seem to be coming
+    /// Passes on one shard every few milliseconds, so that more always seem to be coming
     TricklingRelay,
-    /// Works out the flat pieces of others' parcels, and deals them as if their authors had
+    /// Works out the flat shards of others' payloads, and disperses them as if their authors had
     Flatten,
 }
 

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::wire::Message;
-use switchyard_engine::{Deal, Engine, Recipient};
-use switchyard_types::*;
+use switchyard_engine::{Dispersal, Engine, Recipient};
+use switchyard_types::{EpochChain, Time, ValidatorId};
 
 use crate::lies::{Deed, Habit, Improviser, Lie, Medley, TICK};
-use crate::pen::{Ballot, Cast, Letter, Pen};
+use crate::pen::{Ballot, Cast, Envelope, Pen};
 use crate::repack::Opener;
-use crate::{Dice, Kind, redeal};
+use crate::{Dice, Kind, redisperse};
 
 pub struct Liar {
     lie: Medley,
@@ -44,12 +44,12 @@ impl Liar {
     pub fn receive(&mut self, from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
         let message = Message::decode(frame).ok()?;
         self.lie.watch(&self.pen, from, &message);
-        if let Message::Piece(piece) = &message
-            && let Some((watched, mut contents)) = self.opener.take(piece, frame)
+        if let Message::Shard(shard) = &message
+            && let Some((watched, mut contents)) = self.opener.take(shard, frame)
         {
-            let author = piece.label.author;
+            let author = shard.label.author;
             contents.iter().for_each(|inner| self.lie.watch(&self.pen, author, inner));
-            // Another's parcel cannot be changed, so it is taken or left as its note would be.
+            // Another's payload cannot be changed, so it is taken or left as its note would be.
             if let Some(note) = contents.pop().filter(|_| self.is_lying) {
                 watched.is_unwanted = self.lie.hear(&mut self.pen, author, note).is_none();
             }
@@ -75,26 +75,29 @@ impl Liar {
             Recipient::Others => pen.others(),
         };
         match message {
-            // Those who ask for its pieces would get the truth.
-            Message::Piece(piece) if piece.label.author == pen.cast.me => {}
+            // Those who ask for its shards would get the truth.
+            Message::Shard(shard) if shard.label.author == pen.cast.me => {}
             _ => self.lie.say(pen, &to, message),
         }
     }
 
-    /// As [`Self::send`], for a parcel. Each peer's version leaves as late as the latest of its messages would.
-    pub fn deal(&mut self, deal: &Deal) {
-        if self.lie.deal(&mut self.pen, deal) {
+    /// As [`Self::send`], for a payload. Each peer's version leaves as late as the latest of its messages would.
+    pub fn disperse(&mut self, dispersal: &Dispersal) {
+        if self.lie.disperse(&mut self.pen, dispersal) {
             return;
         }
         let (first_new, pen) = (self.pen.drafts.len(), &mut self.pen);
         let mut versions = Vec::new();
         for peer in pen.others() {
-            deal.parcel.messages(deal.label.epoch).for_each(|inner| self.lie.say(pen, &[peer], inner));
+            dispersal
+                .payload
+                .messages(dispersal.label.epoch)
+                .for_each(|inner| self.lie.say(pen, &[peer], inner));
             let drafts: Vec<_> = pen.drafts.extract_if(first_new.., |draft| draft.to == [peer]).collect();
             let delay = drafts.iter().map(|draft| draft.delay).max().unwrap_or_default();
             versions.push((peer, delay, drafts.into_iter().map(|draft| draft.message).collect()));
         }
-        for (peer, delay, messages) in redeal(deal, &pen.network, &pen.key, versions) {
+        for (peer, delay, messages) in redisperse(dispersal, &pen.network, &pen.key, versions) {
             messages.iter().for_each(|message| pen.send_after(delay, &[peer], message));
         }
     }
@@ -113,7 +116,7 @@ impl Liar {
         }
     }
 
-    pub fn take_due(&mut self) -> Option<Letter> {
+    pub fn take_due(&mut self) -> Option<Envelope> {
         self.pen.take_due()
     }
 

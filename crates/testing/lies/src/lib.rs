@@ -12,5 +12,5 @@ pub use dice::Dice;
 pub use kind::Kind;
 pub use liar::Liar;
 pub use lies::Habit;
-pub use pen::{Cast, Letter};
-pub use repack::redeal;
+pub use pen::{Cast, Envelope};
+pub use repack::redisperse;

@@ -6,7 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use switchyard_engine::wire::{BatchNumber, Lane, Message, SignedMark};
 use switchyard_types::limits::REFERENCE_BYTES_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Batch, Committee, Content, Digest, Epoch, EpochChain, NetworkId, Round, SecretKey,
+    Signature, Statement, Submission, SubmissionId, TestKey, TestNetwork, Time, Timestamp, Transfer,
+    ValidatorId, ValidatorSet, Vote,
+};
 
 use crate::Dice;
 
@@ -30,7 +34,7 @@ pub struct Draft {
     pub message: Message,
 }
 
-pub struct Letter {
+pub struct Envelope {
     pub to: Vec<ValidatorId>,
     pub lane: Lane,
     pub frame: Bytes,
@@ -61,7 +65,7 @@ pub struct Pen {
     /// Written, and still open to change by the next lie of a medley.
     pub drafts: Vec<Draft>,
     /// By when they leave, and then in the order written.
-    letters: BTreeMap<(Time, u64), Letter>,
+    envelopes: BTreeMap<(Time, u64), Envelope>,
     written: u64,
 }
 
@@ -81,7 +85,7 @@ impl Pen {
             round_trip: Duration::ZERO,
             ballot: None,
             offered: None,
-            letters: BTreeMap::new(),
+            envelopes: BTreeMap::new(),
             written: 0,
         }
     }
@@ -158,19 +162,19 @@ impl Pen {
         self.drafts.push(Draft { delay, to: to.to_vec(), message: message.clone() });
     }
 
-    pub fn post(&mut self, delay: Duration, letter: Letter) {
+    pub fn post(&mut self, delay: Duration, envelope: Envelope) {
         self.written += 1;
-        self.letters.insert((self.now + delay, self.written), letter);
+        self.envelopes.insert((self.now + delay, self.written), envelope);
     }
 
     pub fn next_due(&self) -> Option<Time> {
-        self.letters.keys().next().map(|(due, _)| *due)
+        self.envelopes.keys().next().map(|(due, _)| *due)
     }
 
-    pub fn take_due(&mut self) -> Option<Letter> {
+    pub fn take_due(&mut self) -> Option<Envelope> {
         for Draft { delay, to, message } in std::mem::take(&mut self.drafts) {
-            self.post(delay, Letter { to, lane: message.lane(), frame: message.encode() });
+            self.post(delay, Envelope { to, lane: message.lane(), frame: message.encode() });
         }
-        self.letters.first_entry().filter(|first| first.key().0 <= self.now).map(|first| first.remove())
+        self.envelopes.first_entry().filter(|first| first.key().0 <= self.now).map(|first| first.remove())
     }
 }

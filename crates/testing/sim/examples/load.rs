@@ -36,7 +36,7 @@ struct Args {
     /// Of each machine.
     #[arg(long, default_value_t = 0.22)]
     cores: f64,
-    /// Of each machine's line, each way.
+    /// Of each machine's uplink, each way.
     #[arg(long, default_value_t = 1000.0)]
     mbit: f64,
     /// The processor time for each byte that is sent or received.
@@ -82,7 +82,7 @@ struct Args {
     /// Other tenants take 19 to 50% of the time of so many other machines. One of them changes with each row.
     #[arg(long, default_value_t = 0)]
     robbed: usize,
-    /// Clients send what is refused or lost to a stand-in.
+    /// Clients send what is refused or lost to a failover validator.
     #[arg(long)]
     fail_over: bool,
     /// The real client's core sends the payments, on credit.

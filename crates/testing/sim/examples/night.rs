@@ -13,7 +13,7 @@ use switchyard_types::link::Lane;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const HEADING: &str = "trouble                   seed  until s   p50   p99   max  served %  bytes each  line %  fetched  narrow %  views  leader  panel";
+const HEADING: &str = "trouble                   seed  until s   p50   p99   max  served %  bytes each  uplink %  fetched  narrow %  views  leader  panel";
 
 #[derive(Parser)]
 struct Args {
@@ -27,10 +27,10 @@ struct Args {
     /// The busy members' transfers a second.
     #[arg(long, default_value_t = 20_000)]
     rate: u64,
-    /// Narrows the lines and robs the machines, as real hosts do. Judge any change on several seeds of this.
+    /// Narrows the uplinks and robs the machines, as real hosts do. Judge any change on several seeds of this.
     #[arg(long)]
     rough: bool,
-    /// Widens every line by this factor.
+    /// Widens every uplink by this factor.
     #[arg(long, default_value_t = 1.0)]
     wider: f64,
     /// Makes the leader one of the liars.
@@ -120,7 +120,7 @@ fn run(args: &Args, trouble: &str, seed: u64) {
             "{trouble:<25} {seed:>4} {until:>8.1} {p50:>5} {p99:>5} {max:>5} {:>9} {:>11} {:>7.0} {:>8.0} {:>9} {:>6} {leader:>6}{} {panel:>6}  {}",
             100 * busy.committed / busy.offered.max(1),
             figures.bytes_per_transfer(&Lane::ALL),
-            100.0 * figures.usage.line_time.as_secs_f64() / seconds / args.validators as f64,
+            100.0 * figures.usage.uplink_time.as_secs_f64() / seconds / args.validators as f64,
             figures.batches_fetched as f64 / seconds,
             figures.narrow_percent,
             figures.view_changes,

@@ -29,7 +29,7 @@ struct Args {
     /// Lines a second.
     #[arg(long, default_value_t = 100_000)]
     rate: u64,
-    /// Of each machine's line, each way.
+    /// Of each machine's uplink, each way.
     #[arg(long, default_value_t = 320.0)]
     mbit: f64,
     /// Under each signature. More make a run quicker, and a line shorter.

@@ -94,7 +94,7 @@ enum Victims {
     Member,
     /// Three such members, which is one more than the panel can spare.
     Members,
-    /// Three of the leader's region, which deal its pieces and usually sit on the panel.
+    /// Three of the leader's region, which disperse its shards and usually sit on the panel.
     Neighbours,
     /// The leader, and 15 that the seed picks.
     Drawn,
@@ -142,7 +142,9 @@ fn main() {
         Victims::Drawn => draw_with_leader(&mut cluster, most),
         Victims::Row => (0..most).collect(),
         Victims::Third => (0..3 * most).step_by(3).collect(),
-        Victims::Heirs => cluster.epoch().succession()[..most].iter().map(|heir| heir.index()).collect(),
+        Victims::Heirs => {
+            cluster.epoch().succession()[..most].iter().map(|transferee| transferee.index()).collect()
+        }
         Victims::Half => (0..args.validators / 2).collect(),
     };
     victims.iter().for_each(|victim| afflict(&mut cluster, *victim, &victims, args.fault));

@@ -33,7 +33,7 @@ impl Topic {
             Message::Vote { statement, .. } if statement.slot.kind == SEAL => Self::Seal,
             Message::Quorum { quorum, .. } if quorum.statement.slot.kind == SEAL => Self::Seal,
             Message::Vote { .. } | Message::Quorum { .. } => Self::Vote,
-            Message::Piece(_) => Self::Proposal,
+            Message::Shard(_) => Self::Proposal,
             Message::Note { note, .. } if !note.proposals.is_empty() => Self::Proposal,
             Message::Note { .. } => Self::Note,
             Message::Batch(..) | Message::Fetched(..) | Message::Bundle(_) => Self::Batch,

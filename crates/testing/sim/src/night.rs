@@ -1,4 +1,4 @@
-//! The busiest night in outline: two members send most of the load in batches that they deal, and the others send single transfers.
+//! The busiest night in outline: two members send most of the load in batches that they disperse, and the others send single transfers.
 //!
 //! A simulated second of the whole night takes too long. So the load is a part of it, and each byte and transfer costs that much more.
 
@@ -9,12 +9,12 @@ use crate::*;
 const NIGHT_BYTES_PER_SECOND: u64 = 20_000_000;
 /// With a tag and a digest, and without a signature of its own.
 const TRANSFER_BYTES: u64 = 70;
-/// So many make a batch that is large enough to be dealt.
+/// So many make a batch that is large enough to be dispersed.
 const BUSY_TRANSFERS_PER_PAYMENT: usize = 300;
 const LIGHT_PAYMENTS_PER_SECOND: u64 = 400;
-/// What the real machines' lines carry, which sets the time that votes take.
+/// What the real machines' uplinks carry, which sets the time that votes take.
 const TUNNEL_MBIT: f64 = 320.0;
-/// A rough night's line at the whole load. A calm night fills 45% of the mean one, and two thirds of the busiest.
+/// A rough night's uplink at the whole load. A calm night fills 45% of the mean one, and two thirds of the busiest.
 const ROUGH_MBIT: f64 = 680.0;
 /// Lets the validators measure their distances, and settle on a leader and a panel.
 const WARM_UP: Duration = Duration::from_secs(6);
@@ -32,7 +32,7 @@ pub struct Night {
 }
 
 impl Night {
-    /// The busy members send so many transfers a second, which take half of each consensus thread and a fifth of each line.
+    /// The busy members send so many transfers a second, which take half of each consensus thread and a fifth of each uplink.
     pub fn begin(setup: Setup, rate: u64) -> Self {
         let cluster = start(setup, hardware(rate, |part| (1_000.0 * part).max(100.0)));
         let mut night = Self::load(cluster, [rate, LIGHT_PAYMENTS_PER_SECOND], false);
@@ -40,7 +40,7 @@ impl Night {
         night
     }
 
-    /// The same on machines like the real ones, and from the moment at which the load begins. The lines have little room, and
+    /// The same on machines like the real ones, and from the moment at which the load begins. The uplinks have little room, and
     /// the hosts take some time from every machine and about half from a tenth of them. The light members send a fifth of
     /// the bytes, and the busy ones run the real client.
     pub fn begin_rough(setup: Setup, rate: u64) -> Self {
@@ -90,7 +90,7 @@ impl Night {
     }
 }
 
-/// For the part of the night that this rate is, with a line for that part.
+/// For the part of the night that this rate is, with an uplink for that part.
 fn hardware(rate: u64, mbit: impl Fn(f64) -> f64) -> Hardware {
     let part = (rate * TRANSFER_BYTES) as f64 / NIGHT_BYTES_PER_SECOND as f64;
     let mut hardware = Hardware::new(8.0, mbit(part));

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 
 use switchyard_engine::wire::{Message, Request, WireNote};
-use switchyard_types::*;
+use switchyard_types::{Claim, Digest, Proposal, ProposalContent, SEAL, Slot, Statement, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Detail {
@@ -109,8 +109,8 @@ impl Display for Brief<'_, Message> {
                 certificate.iter().try_for_each(|quorum| write!(f, " [quorum {}]", Brief(&quorum.statement)))
             }
             Message::Quorum { epoch, quorum } => write!(f, "e{epoch} quorum {}", Brief(&quorum.statement)),
-            Message::Piece(piece) => {
-                write!(f, "piece {} of parcel {} of {}", piece.index, piece.label.serial, piece.label.author)
+            Message::Shard(shard) => {
+                write!(f, "shard {} of payload {} of {}", shard.index, shard.label.serial, shard.label.author)
             }
             other => write!(f, "{:.160}", format!("{other:?}")),
         }

@@ -10,7 +10,7 @@ fn founded() -> History {
     History::new(4, Byzantine).paid(1)
 }
 
-/// In version 4 a loss may go back to replaced keys, so approvals move a checker.
+/// In version 4 a rollback may go back to replaced keys, so approvals move a checker.
 fn founded_in_4() -> History {
     History::in_version(FormatVersion::V4, 4, Byzantine).paid(1)
 }
@@ -23,8 +23,8 @@ fn gives_way(own: &History, theirs: &History, decision: &Decision) -> bool {
     own.epochs.gives_way_to(&theirs.epochs, Some(&Approved { motion: decision.clone(), approvals }))
 }
 
-fn loss_of_keys(kept: &History, keys: u16) -> Decision {
-    let mut decision = kept.loss_of(kept);
+fn rollback_of_keys(kept: &History, keys: u16) -> Decision {
+    let mut decision = kept.rollback_of(kept);
     decision.undone.validator_keys = members(0..keys);
     decision
 }
@@ -32,7 +32,8 @@ fn loss_of_keys(kept: &History, keys: u16) -> Decision {
 #[test]
 fn a_decision_brings_back_only_the_keys_that_it_says_it_does() {
     let (kept, rekeyed) = (founded_in_4(), founded_in_4().with_new_keys(0..3));
-    let decisions = [kept.decision(), loss_of_keys(&kept, 0), loss_of_keys(&kept, 2), loss_of_keys(&kept, 3)];
+    let decisions =
+        [kept.decision(), rollback_of_keys(&kept, 0), rollback_of_keys(&kept, 2), rollback_of_keys(&kept, 3)];
     assert_eq!(
         decisions.map(|its| gives_way(&rekeyed, &kept.recovered(&its), &its)),
         [false, false, false, true]
@@ -41,7 +42,7 @@ fn a_decision_brings_back_only_the_keys_that_it_says_it_does() {
 
 #[test]
 fn a_decision_vouches_for_no_other_blocks_than_its_base() {
-    let decision = loss_of_keys(&founded_in_4(), 3);
+    let decision = rollback_of_keys(&founded_in_4(), 3);
     assert!(!gives_way(
         &founded_in_4().with_new_keys(0..3),
         &founded_in_4().paid(9).recovered(&decision),
@@ -50,17 +51,17 @@ fn a_decision_vouches_for_no_other_blocks_than_its_base() {
 }
 
 #[test]
-fn a_later_decision_vouches_for_the_loss_that_it_follows() {
-    let first = founded_in_4().recovered(&loss_of_keys(&founded_in_4(), 3));
+fn a_later_decision_vouches_for_the_rollback_that_it_follows() {
+    let first = founded_in_4().recovered(&rollback_of_keys(&founded_in_4(), 3));
     let decision = first.decision();
     assert!(gives_way(&founded_in_4().with_new_keys(0..3), &first.recovered(&decision), &decision));
 }
 
-/// The first loss has undone the keys, so the second does not list them. It says nothing against keys that came after the first.
+/// The first rollback has undone the keys, so the second does not list them. It says nothing against keys that came after the first.
 #[test]
-fn a_later_decision_vouches_for_the_loss_that_it_supersedes_only_to_those_who_have_missed_that() {
-    let first = founded_in_4().recovered(&loss_of_keys(&founded_in_4(), 3));
-    let decision = founded_in_4().loss_of(&first);
+fn a_later_decision_vouches_for_the_rollback_that_it_supersedes_only_to_those_who_have_missed_that() {
+    let first = founded_in_4().recovered(&rollback_of_keys(&founded_in_4(), 3));
+    let decision = founded_in_4().rollback_of(&first);
     let checkers = [founded_in_4().with_new_keys(0..3), first.with_new_keys(0..3)];
     assert_eq!(
         checkers.map(|its| gives_way(&its, &founded_in_4().recovered(&decision), &decision)),
@@ -69,11 +70,11 @@ fn a_later_decision_vouches_for_the_loss_that_it_supersedes_only_to_those_who_ha
 }
 
 #[test]
-fn keys_that_a_loss_has_undone_cannot_supersede_it() {
-    let standing = founded().recovered(&loss_of_keys(&founded(), 3));
+fn keys_that_a_rollback_has_undone_cannot_supersede_it() {
+    let canonical = founded().recovered(&rollback_of_keys(&founded(), 3));
     let undone = founded().with_new_keys(0..3);
-    let forged = undone.recovered(&undone.loss_of(&standing));
-    assert_eq!(standing.epochs.precedence(&forged.epochs, None), Precedence::Own);
+    let forged = undone.recovered(&undone.rollback_of(&canonical));
+    assert_eq!(canonical.epochs.precedence(&forged.epochs, None), Precedence::Own);
     assert!(founded().epochs.gives_way_to(&forged.epochs, None), "a laggard follows a change of keys");
 }
 
@@ -96,16 +97,16 @@ fn a_newcomer_cannot_tell_that_the_founders_have_not_recovered() {
 }
 
 #[test]
-fn a_loss_that_undoes_an_admission_retires_no_key() {
+fn a_rollback_that_undoes_an_admission_retires_no_key() {
     let kept = founded();
-    let checkpoint = kept.recovered(&kept.loss_of(&kept.with_newcomer())).epochs.pinned();
+    let checkpoint = kept.recovered(&kept.rollback_of(&kept.with_newcomer())).epochs.pinned();
     assert_eq!(checkpoint.check_header(kept.tip(), &kept.certificate(Round(0))), Ok(()));
 }
 
 #[test]
 fn a_recovery_rules_out_the_certified_rival_of_its_base() {
     let (sealed, rival) = (founded().paid(1), founded().paid(2));
-    let checkpoint = sealed.recovered(&sealed.loss_of(&rival)).epochs.pinned();
+    let checkpoint = sealed.recovered(&sealed.rollback_of(&rival)).epochs.pinned();
     for (block, is_kept) in [(sealed, true), (rival, false)] {
         let certificate = block.certificate(Round(0));
         assert_eq!(checkpoint.check_header(block.tip(), &certificate).is_ok(), is_kept);
@@ -117,17 +118,17 @@ fn a_recovery_rules_out_the_certified_rival_of_its_base() {
 fn a_checkpoint_rules_out_the_rivals_of_the_sealed_blocks_that_hashes_tie_to_its_recovery() {
     let (kept, rival) = (founded().paid(1), founded().paid(2));
     let base = kept.paid(1);
-    let mut checkpoint = base.recovered(&base.loss_of(&rival)).epochs.pinned();
+    let mut checkpoint = base.recovered(&base.rollback_of(&rival)).epochs.pinned();
     [&base, &kept, &rival].iter().for_each(|its| checkpoint.pin_sealed(its.tip().clone()));
     let passes = |its: History| checkpoint.check_header(its.tip(), &its.certificate(Round(0))).is_ok();
     assert_eq!([kept, rival].map(passes), [true, false]);
 }
 
-/// Blocks 2 to 6 after the `founded` one, and the chain of a loss on the last, which lists so many of them.
-fn sealed_under_a_loss(listed: usize) -> (Vec<History>, EpochChain) {
+/// Blocks 2 to 6 after the `founded` one, and the chain of a rollback on the last, which lists so many of them.
+fn sealed_under_a_rollback(listed: usize) -> (Vec<History>, EpochChain) {
     let blocks =
         Vec::from_iter(std::iter::successors(Some(founded().paid(1)), |its| Some(its.paid(1))).take(5));
-    let mut decision = blocks[4].loss_of(&founded());
+    let mut decision = blocks[4].rollback_of(&founded());
     let shown = blocks.iter().rev().take(listed - 1).map(History::tip);
     let parent_of = |hash: &Digest| shown.clone().find(|its| its.hash() == *hash).map(|its| its.parent);
     decision.undone.sealed = Some(SealedBlocks::under(&decision.base, founded().tip(), parent_of));
@@ -147,8 +148,8 @@ fn is_taken(epochs: &EpochChain, block: &History) -> bool {
 }
 
 #[test]
-fn handoffs_alone_rule_out_the_certified_rival_of_every_block_that_a_loss_lists() {
-    let (kept, epochs) = sealed_under_a_loss(5);
+fn handoffs_alone_rule_out_the_certified_rival_of_every_block_that_a_rollback_lists() {
+    let (kept, epochs) = sealed_under_a_rollback(5);
     assert!(is_taken(&epochs, &founded()) && kept.iter().all(|its| is_taken(&epochs, its)));
     for rival in [founded()].iter().chain(&kept[..4]).map(|parent| parent.paid(2)) {
         assert!(!is_taken(&epochs, &rival), "the rival passes");
@@ -158,21 +159,21 @@ fn handoffs_alone_rule_out_the_certified_rival_of_every_block_that_a_loss_lists(
 }
 
 #[test]
-fn no_certificate_proves_a_sealed_block_that_a_loss_has_no_room_to_list() {
-    let (kept, epochs) = sealed_under_a_loss(2);
+fn no_certificate_proves_a_sealed_block_that_a_rollback_has_no_room_to_list() {
+    let (kept, epochs) = sealed_under_a_rollback(2);
     assert_eq!(
         Vec::from_iter(kept.iter().map(|its| is_taken(&epochs, its))),
         [false, false, false, true, true]
     );
     assert!(is_taken(&epochs, &founded()) && !is_taken(&epochs, &founded().paid(2)));
-    let loss = epochs.handoffs()[0].clone();
-    let headers = kept.iter().map(|its| its.tip().clone()).chain([loss.header]).collect();
-    Finality::new(headers, loss.certificate).check(&epochs).unwrap();
+    let rollback = epochs.handoffs()[0].clone();
+    let headers = kept.iter().map(|its| its.tip().clone()).chain([rollback.header]).collect();
+    Finality::new(headers, rollback.certificate).check(&epochs).unwrap();
 }
 
 #[test]
 fn only_a_listed_block_needs_no_signatures() {
-    let (kept, epochs) = sealed_under_a_loss(2);
+    let (kept, epochs) = sealed_under_a_rollback(2);
     let passes = |block: &History| {
         let certificate = Quorum { signatures: Vec::new(), ..block.certificate(Round(0)) };
         assert!(epochs.check_commit(EpochNumber(1), block.tip(), &certificate).is_err());
@@ -184,16 +185,16 @@ fn only_a_listed_block_needs_no_signatures() {
 }
 
 #[test]
-fn a_loss_covers_no_half_sealed_one_that_lists_other_blocks() {
+fn a_rollback_covers_no_half_sealed_one_that_lists_other_blocks() {
     let (base, certified) = (founded().paid(1).paid(1), founded());
-    let loss_with = |parent: Option<Digest>| {
-        let mut decision = base.loss_of(&certified);
+    let rollback_with = |parent: Option<Digest>| {
+        let mut decision = base.rollback_of(&certified);
         decision.undone.sealed = Some(SealedBlocks::under(&decision.base, certified.tip(), |_| parent));
         decision.undone.version = Some(FormatVersion::V5);
-        decision.proposal().loss().unwrap()
+        decision.proposal().rollback().unwrap()
     };
-    let approved = loss_with(Some(base.tip().parent));
-    let earlier = [Some(base.tip().parent), Some(Digest::ZERO), None].map(loss_with);
+    let approved = rollback_with(Some(base.tip().parent));
+    let earlier = [Some(base.tip().parent), Some(Digest::ZERO), None].map(rollback_with);
     assert_eq!(earlier.map(|its| approved.covers(&its)), [true, false, false]);
 }
 
@@ -207,42 +208,42 @@ fn no_list_of_sealed_blocks_makes_a_checker_panic() {
         assert!((0..bytes.len()).all(|cut| borsh::from_slice::<SealedBlocks>(&bytes[..cut]).is_err()));
         let sealed: SealedBlocks = borsh::from_slice(&bytes).unwrap();
         assert!(sealed.base() >= sealed.certified && sealed.blocks().count() <= count as usize + 1);
-        let is_certified = |its: &u64| sealed.at(Height(*its)) == StandingBlock::Only(Digest::ZERO);
+        let is_certified = |its: &u64| sealed.at(Height(*its)) == CanonicalBlock::Only(Digest::ZERO);
         assert!(edges.into_iter().filter(is_certified).eq([certified]));
     }
 }
 
-/// A known issue. A validator mends its history by its handoffs alone, and an old loss does not list the blocks in between.
+/// A known issue. A validator mends its history by its handoffs alone, and an old rollback does not list the blocks in between.
 #[test]
 #[should_panic(expected = "the rival passes")]
-fn known_bug_mending_takes_a_rival_two_blocks_below_a_loss_from_before_version_5() {
+fn known_bug_mending_takes_a_rival_two_blocks_below_a_rollback_from_before_version_5() {
     let (sealed, rival) = (founded().paid(1).paid(1), founded().paid(2));
-    let epochs = sealed.recovered(&sealed.loss_of(&rival)).epochs;
+    let epochs = sealed.recovered(&sealed.rollback_of(&rival)).epochs;
     let checked = epochs.check_commit(EpochNumber(1), rival.tip(), &rival.certificate(Round(0)));
     assert!(checked.is_err(), "the rival passes");
 }
 
 #[test]
-fn a_loss_covers_only_a_salvage_that_the_members_have_approved() {
-    let loss = |key: u8, adopts_base| {
-        let mut decision = founded().loss_of(&founded());
+fn a_rollback_covers_only_a_salvage_that_the_members_have_approved() {
+    let rollback = |key: u8, adopts_base| {
+        let mut decision = founded().rollback_of(&founded());
         let operator_keys = vec![(ValidatorId(0), PublicKey([key; 32])); 49];
         decision.undone.salvage = Salvage { operator_keys, adopts_base, ..Salvage::default() };
         decision.undone.version = Some(FormatVersion::V4);
         let sent: Decision = borsh::from_slice(&encode(&decision)).unwrap();
-        borsh::from_slice::<Proposal>(&encode(&sent.proposal())).unwrap().loss().unwrap()
+        borsh::from_slice::<Proposal>(&encode(&sent.proposal())).unwrap().rollback().unwrap()
     };
-    let later = [loss(1, false), loss(2, false), loss(2, true)];
-    assert_eq!(later.map(|its| its.covers(&loss(1, true))), [true, false, true]);
-    let mut more = loss(1, false);
+    let later = [rollback(1, false), rollback(2, false), rollback(2, true)];
+    assert_eq!(later.map(|its| its.covers(&rollback(1, true))), [true, false, true]);
+    let mut more = rollback(1, false);
     more.salvage.orders.push((ValidatorId(0), StandingOrder::Freeze { account: AccountId(4) }));
-    assert!(more.covers(&loss(1, false)) && !loss(1, false).covers(&more));
+    assert!(more.covers(&rollback(1, false)) && !rollback(1, false).covers(&more));
 }
 
-/// Member 3 has a new key. Its thief, liar 0 and the cut-off validator 1 seal a loss that the members had dropped.
+/// Member 3 has a new key. Its thief, liar 0 and the cut-off validator 1 seal a rollback that the members had dropped.
 #[test]
-fn no_checker_goes_over_to_a_loss_that_a_retired_key_has_helped_to_seal() {
-    let (went_on, unused) = (founded().with_new_keys([3]).paid(1), loss_of_keys(&founded(), 4));
+fn no_checker_goes_over_to_a_rollback_that_a_retired_key_has_helped_to_seal() {
+    let (went_on, unused) = (founded().with_new_keys([3]).paid(1), rollback_of_keys(&founded(), 4));
     let forged = founded().recovered_with_keys(&unused, [3]).sealed_by([0, 1, 3]);
     assert!(!gives_way(&went_on, &forged, &unused));
     // A quorum of present keys shows that the members have used the decision after all.
@@ -250,12 +251,12 @@ fn no_checker_goes_over_to_a_loss_that_a_retired_key_has_helped_to_seal() {
     assert!(gives_way(&went_on, &founded().recovered_with_keys(&unused, [3]).sealed_by([0, 1, 2]), &unused));
 }
 
-/// The quorum of the chain that stands needs member 3, which the checker has seen retire.
+/// The quorum of the canonical chain needs member 3, which the checker has seen retire.
 #[test]
 fn a_leavers_seal_counts_only_if_the_members_have_given_its_seat_back() {
     let checker = founded().changed(|next| next.retire(ValidatorId(3)));
     let is_believed = |kept_seats| {
-        let mut decision = founded().loss_of(&checker);
+        let mut decision = founded().rollback_of(&checker);
         decision.undone.member_sets = vec![members(0..3).into_iter().collect()];
         (decision.undone.version, decision.undone.kept_seats) = (Some(FormatVersion::V5), kept_seats);
         let theirs = founded().recovered(&decision).sealed_by([0, 1, 3]);
@@ -267,9 +268,9 @@ fn a_leavers_seal_counts_only_if_the_members_have_given_its_seat_back() {
 
 /// The four founders are no more than may lie among thirteen, and the nine newcomers are a quorum.
 #[test]
-fn a_quorum_of_the_members_that_an_approved_loss_leaves_moves_the_undone_newcomers() {
+fn a_quorum_of_the_members_that_an_approved_rollback_leaves_moves_the_undone_newcomers() {
     let grown = (0..9).fold(founded(), |chain, _| chain.with_newcomer());
-    let mut decision = founded().loss_of(&grown);
+    let mut decision = founded().rollback_of(&grown);
     decision.undone.member_sets = vec![members(0..13).into_iter().collect()];
     (decision.undone.version, decision.undone.validator_keys) = (Some(FormatVersion::V5), members(0..4));
     let is_believed = |checker: &History, theirs: &History, approvers: u16| {
@@ -289,11 +290,11 @@ fn a_quorum_of_the_members_that_an_approved_loss_leaves_moves_the_undone_newcome
     assert_eq!([recovered, shrunk].map(|its| is_believed(&rekeyed, &its, 13)), [false, false]);
 }
 
-/// Member 3 lies, and has the old keys of members 0 and 1. The loss was approved, and never used.
+/// Member 3 lies, and has the old keys of members 0 and 1. The rollback was approved, and never used.
 #[test]
-fn thieves_cannot_choose_the_members_that_a_dropped_loss_leaves() {
+fn thieves_cannot_choose_the_members_that_a_dropped_rollback_leaves() {
     let grown = founded().with_newcomer();
-    let mut decision = founded().loss_of(&grown);
+    let mut decision = founded().rollback_of(&grown);
     decision.undone.member_sets = vec![members(0..5).into_iter().collect()];
     decision.undone.version = Some(FormatVersion::V5);
     let checker = grown.with_new_keys([0, 1]);
@@ -306,14 +307,14 @@ fn thieves_cannot_choose_the_members_that_a_dropped_loss_leaves() {
     assert!(!checker.epochs.gives_way_to(&forged.epochs, Some(&approved)));
 }
 
-/// The checker knows ten members, of whom 7 to 9 lie, and has missed six admissions. A loss that would have retired 0 to 5 was
+/// The checker knows ten members, of whom 7 to 9 lie, and has missed six admissions. A rollback that would have retired 0 to 5 was
 /// approved and never used. Thieves forge the newcomers' retirement, so that the liars are a quorum of those who are left.
 #[test]
-fn thieves_cannot_choose_those_members_for_a_checker_that_is_behind_the_loss() {
+fn thieves_cannot_choose_those_members_for_a_checker_that_is_behind_the_rollback() {
     let founded = History::new(10, Byzantine).paid(1);
     let checker = founded.with_new_keys(0..7);
     let base = (0..6).fold(founded, |chain, _| chain.with_newcomer());
-    let mut decision = base.loss_of(&base);
+    let mut decision = base.rollback_of(&base);
     (decision.undone.version, decision.undone.validator_keys) = (Some(FormatVersion::V5), members(0..7));
     let leaver = |member| Leaver { member, successor: None };
     decision.undone.salvage.leavers = members(0..6).into_iter().map(leaver).collect();
@@ -344,9 +345,9 @@ fn a_chain_that_has_retired_the_keys_at_the_parting_disputes_the_other() {
 }
 
 #[test]
-fn a_chain_that_a_loss_has_given_up_disputes_nothing() {
+fn a_chain_that_a_rollback_has_given_up_disputes_nothing() {
     let lost = founded().with_new_keys(0..3);
-    let unconfirmed = founded().recovered_with_keys(&founded().loss_of(&lost), 0..3);
+    let unconfirmed = founded().recovered_with_keys(&founded().rollback_of(&lost), 0..3);
     let chains = [unconfirmed.changed(|_| ()), unconfirmed];
     assert_eq!(chains.map(|its| lost.epochs.disputes(&its.epochs, None)), [false, true]);
 }
@@ -358,15 +359,15 @@ fn thieves_gain_nothing_by_changing_to_keys_that_a_checker_has_never_seen() {
         (0..3)
             .for_each(|its| next.validators[usize::from(its)] = SecretKey::from_seed(&[its; 32]).public_key())
     };
-    let (checker, decision) = (founded().changed(unknown), loss_of_keys(&founded(), 3));
+    let (checker, decision) = (founded().changed(unknown), rollback_of_keys(&founded(), 3));
     let forged = founded().recovered_with_keys(&decision, 0..3).sealed_by(0..3).changed(|_| ());
     assert!(!gives_way(&checker, &forged, &decision));
 }
 
 #[test]
-fn a_checker_follows_a_confirmed_loss_through_later_keys_and_recoveries() {
+fn a_checker_follows_a_confirmed_rollback_through_later_keys_and_recoveries() {
     let checker = founded().with_new_keys([3]);
-    let first = founded().recovered_with_keys(&founded().loss_of(&checker), [3]).changed(|_| ());
+    let first = founded().recovered_with_keys(&founded().rollback_of(&checker), [3]).changed(|_| ());
     let rekeyed = first.with_new_keys(0..3);
     assert!(checker.epochs.gives_way_to(&rekeyed.recovered(&rekeyed.decision()).epochs, None));
 }
@@ -374,7 +375,7 @@ fn a_checker_follows_a_confirmed_loss_through_later_keys_and_recoveries() {
 #[test]
 fn an_unused_decision_vouches_for_none_of_the_keys_that_it_would_have_brought_back() {
     let (unused, went_on) =
-        (loss_of_keys(&founded(), 3), founded().with_new_keys(0..3).paid(1).changed(|_| ()));
+        (rollback_of_keys(&founded(), 3), founded().with_new_keys(0..3).paid(1).changed(|_| ()));
     assert!(!gives_way(&went_on, &founded().recovered(&unused), &unused), "the old keys undo later payments");
 }
 
@@ -388,7 +389,7 @@ fn known_bug_a_checker_stays_on_new_keys_that_the_members_have_lost_all_trace_of
             .into_iter()
             .for_each(|its| next.operators[its.index()] = second_key(TestKey::Operator(its)).public_key());
     });
-    let decision = loss_of_keys(&founded(), 0);
+    let decision = rollback_of_keys(&founded(), 0);
     assert!(gives_way(&rekeyed, &founded().recovered(&decision), &decision), "it needs the new checkpoint");
 }
 
@@ -433,13 +434,13 @@ fn a_true_recovery_bears_out_no_twin_before_it() {
     assert!(own.epochs.pinned().discredits(&forged, recovered.tip().height, None));
 }
 
-/// A loss may build on a handoff that was only sealed, and whose rival was certified. A later loss may go back to that rival.
+/// A rollback may build on a handoff that was only sealed, and whose rival was certified. A later rollback may go back to that rival.
 #[test]
 fn a_recovery_bears_out_the_twin_on_which_it_builds() {
     let certified = founded().with_new_keys(0..3);
     let sealed = twin_of(&certified);
-    let first = sealed.recovered(&sealed.loss_of(&certified));
+    let first = sealed.recovered(&sealed.rollback_of(&certified));
     assert!(certified.epochs.gives_way_to(&first.epochs, None));
     let backup = certified.paid(1);
-    assert!(first.epochs.gives_way_to(&backup.recovered(&backup.loss_of(&first)).epochs, None));
+    assert!(first.epochs.gives_way_to(&backup.recovered(&backup.rollback_of(&first)).epochs, None));
 }

@@ -3,9 +3,9 @@
 use switchyard_types::FaultModel::{Byzantine, Crash};
 use switchyard_types::*;
 
+use crate::canonical::{decision, recovery};
 use crate::history::History;
 use crate::network::*;
-use crate::standing::{decision, recovery};
 
 pub const NONCE: Nonce = Nonce([5; 16]);
 
@@ -44,11 +44,11 @@ fn a_proof_serves_only_its_own_nonces_and_blocks_as_high_as_a_quorum_has_sealed(
 fn true_attestations_of_a_new_generation_prove_no_block_that_was_given_up_however_high() {
     let network = Network::new(49, Byzantine);
     let given_up = network.epochs();
-    let standing = given_up.branch(&[recovery(&network, &decision(&network, 1, &[]), 33)]).unwrap();
-    let (proof, refused) = (proof(&standing, &[(49, Some(1))]), Err(ProofError::OtherGenerationAttested));
-    assert_eq!(proof.check_latest(&NONCE, &standing.handoffs()[0].header, &standing), Ok(()));
+    let canonical = given_up.branch(&[recovery(&network, &decision(&network, 1, &[]), 33)]).unwrap();
+    let (proof, refused) = (proof(&canonical, &[(49, Some(1))]), Err(ProofError::OtherGenerationAttested));
+    assert_eq!(proof.check_latest(&NONCE, &canonical.handoffs()[0].header, &canonical), Ok(()));
     assert_eq!(proof.check_standing(&NONCE, &given_up), refused);
-    for (known, epoch) in [(&given_up, 1), (&standing, 1), (&standing, 2)] {
+    for (known, epoch) in [(&given_up, 1), (&canonical, 1), (&canonical, 2)] {
         let header = Header { epoch: EpochNumber(epoch), ..block(&network, 200) };
         assert_eq!(proof.check_latest(&NONCE, &header, known), refused);
     }
@@ -56,7 +56,7 @@ fn true_attestations_of_a_new_generation_prove_no_block_that_was_given_up_howeve
 
 /// The liars and 17 honest validators have sealed block 8. One of those has lost its disk, and so signs no height.
 #[test]
-fn the_liars_the_laggards_and_a_wiped_sealer_show_that_a_block_stands_but_not_that_it_is_the_latest() {
+fn the_liars_the_laggards_and_a_wiped_sealer_show_that_a_block_is_canonical_but_not_that_it_is_the_latest() {
     let network = Network::new(49, Byzantine);
     let (epochs, header) = (network.epochs(), block(&network, 7));
     let with_wiped = proof(&epochs, &[(32, Some(7)), (1, None)]);
@@ -96,7 +96,7 @@ fn at_every_size_the_attesters_include_an_honest_sealer_and_are_no_more_than_a_q
     }
 }
 
-/// The proof of these `signers` that the chain of `epochs` stands.
+/// The proof of these `signers` that the chain of `epochs` is canonical.
 pub fn proof_by(epochs: &EpochChain, signers: std::ops::Range<usize>) -> FreshnessProof {
     let mut proof = proof(epochs, &[(signers.end, None)]);
     proof.attestations.signed.drain(..signers.start);

@@ -4,10 +4,10 @@ use serde_json::{Value, json};
 use switchyard_types::FaultModel::{Byzantine, Crash};
 use switchyard_types::*;
 
+use crate::canonical::{decision, recovery};
 use crate::freshness::{NONCE, block, proof};
 use crate::history::History;
 use crate::network::*;
-use crate::standing::{decision, recovery};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/freshness.json");
 /// Two may lie. A quorum is five, or four under the crash model.

@@ -3,17 +3,17 @@
 use switchyard_types::FaultModel::Byzantine;
 use switchyard_types::*;
 
+use crate::canonical::{decision, recovered, recovered_in, recovery, sealed_in};
 use crate::network::*;
-use crate::standing::{decision, recovered, recovered_in, recovery, sealed_in};
 
 #[test]
 fn a_generation_is_current_earlier_superseded_or_unknown() {
     let network = Network::new(4, Byzantine);
     let (given_up, unrelated) = (recovered(&network, 1, &[]), recovered(&network, 2, &[]));
-    let standing = recovered(&network, 3, &[&given_up]);
-    let (first, last) = (network.epochs(), &standing.handoffs()[0].header);
+    let canonical = recovered(&network, 3, &[&given_up]);
+    let (first, last) = (network.epochs(), &canonical.handoffs()[0].header);
     assert_eq!(
-        [&standing, &first, &given_up, &unrelated].map(|its| standing.place_of(its.generation().mark())),
+        [&canonical, &first, &given_up, &unrelated].map(|its| canonical.place_of(its.generation().mark())),
         [
             GenerationPlace::Current,
             GenerationPlace::Earlier { last },
@@ -22,10 +22,10 @@ fn a_generation_is_current_earlier_superseded_or_unknown() {
         ]
     );
     assert_eq!(
-        [&network.genesis.header(), last].map(|its| standing.generation_of(its)),
+        [&network.genesis.header(), last].map(|its| canonical.generation_of(its)),
         [first.generation(); 2]
     );
-    assert_eq!(standing.handoffs().last_before_version_3(), None);
+    assert_eq!(canonical.handoffs().last_before_version_3(), None);
 }
 
 #[test]
@@ -58,8 +58,8 @@ fn a_certified_handoff_is_refused_if_it_misstates_its_generation_or_lowers_the_v
     );
     assert_eq!(check(&recovery, &|next| next.generation = rekey.generation), other_generation);
     assert_eq!(check(&Header { generation: None, ..rekey.clone() }, &|_| {}), other_generation);
-    let without_loss = |next: &mut EpochConfig| next.extensions.set(2, encode(&Recovery::default()));
-    assert_eq!(check(&recovery, &without_loss), Err(ProofError::BrokenChain));
+    let without_rollback = |next: &mut EpochConfig| next.extensions.set(2, encode(&Recovery::default()));
+    assert_eq!(check(&recovery, &without_rollback), Err(ProofError::BrokenChain));
     let lowered = |next: &mut EpochConfig| (next.version, next.generation) = (FormatVersion::V2, None);
     assert_eq!(check(&rekey, &lowered), Err(ProofError::BrokenChain));
 }

@@ -126,7 +126,7 @@ impl History {
         })
     }
 
-    /// It keeps the newest block, and accepts no loss.
+    /// It keeps the newest block, and accepts no rollback.
     pub fn decision(&self) -> Decision {
         let (height, block) = (self.tip().height, self.tip().hash());
         let base = Frontier { round: Round(0), sequence: Sequence(height.0), proposal: block, height, block };
@@ -135,7 +135,7 @@ impl History {
     }
 
     /// It goes back to this chain, and supersedes the recoveries of the `lost` one.
-    pub fn loss_of(&self, lost: &Self) -> Decision {
+    pub fn rollback_of(&self, lost: &Self) -> Decision {
         let mut decision = Decision { accepts_loss: true, ..self.decision() };
         let passed = lost.epochs.handoffs().generations_passed();
         decision.undone.generations = passed.filter(|its| !decision.follows.contains(its)).collect();

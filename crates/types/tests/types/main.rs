@@ -3,6 +3,7 @@
 mod ancestry;
 mod authority;
 mod batches;
+mod canonical;
 mod certificates;
 mod decoders;
 mod effects;
@@ -15,6 +16,5 @@ mod merkle;
 mod network;
 mod orders;
 mod partings;
-mod standing;
 mod succession;
 mod thresholds;

@@ -30,27 +30,27 @@ fn rank_in_turn(histories: &[&History], last: &History) -> bool {
     orders.map(|its| its.rank_on(last.epochs.network(), last.epochs.handoffs())).is_sorted_by(|a, b| a < b)
 }
 
-fn after_loss(kept: &History, lost: &History) -> History {
-    kept.recovered(&kept.loss_of(lost))
+fn after_rollback(kept: &History, lost: &History) -> History {
+    kept.recovered(&kept.rollback_of(lost))
 }
 
 #[test]
 fn orders_rank_by_their_generations_whatever_the_clocks_said() {
     let founded = History::new(4, Byzantine).paid(1);
-    let first = after_loss(&founded, &founded);
-    let (onwards, back) = (after_loss(&first, &first), after_loss(&founded, &first));
+    let first = after_rollback(&founded, &founded);
+    let (onwards, back) = (after_rollback(&first, &first), after_rollback(&founded, &first));
     assert!(rank_in_turn(&[&founded, &first, &onwards], &onwards));
     assert!(rank_in_turn(&[&founded, &first, &back], &back));
-    assert!(rank_in_turn(&[&founded, &first, &back], &after_loss(&back, &back)));
+    assert!(rank_in_turn(&[&founded, &first, &back], &after_rollback(&back, &back)));
 }
 
-/// So it does not matter that block time ranks the orders of generations which one loss has superseded.
+/// So it does not matter that block time ranks the orders of generations which one rollback has superseded.
 #[test]
-fn a_loss_gives_up_the_orders_after_its_base_and_those_of_the_generations_that_it_supersedes() {
+fn a_rollback_gives_up_the_orders_after_its_base_and_those_of_the_generations_that_it_supersedes() {
     let founded = History::new(4, Byzantine).paid(1);
-    let first = after_loss(&founded, &founded);
-    let second = after_loss(&first, &first);
-    let last = after_loss(&founded.paid(7).paid(1), &second);
+    let first = after_rollback(&founded, &founded);
+    let second = after_rollback(&first, &first);
+    let last = after_rollback(&founded.paid(7).paid(1), &second);
     let histories = [&History::new(4, Byzantine), &founded.paid(7), &last.paid(1), &first, &second];
     assert_eq!(
         histories.map(|its| order_after(its, 0).is_given_up_on(&last.epochs)),

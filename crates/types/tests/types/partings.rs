@@ -11,7 +11,7 @@ fn every_chain() -> Vec<History> {
     for place in 0.. {
         let Some(its) = chains.get(place).filter(|its| its.blocks.len() <= 3).cloned() else { break };
         chains.extend([its.paid(1), its.paid(2), its.changed(|_| ()), its.with_new_keys([0])]);
-        chains.extend([its.with_newcomer(), its.recovered(&its.loss_of(&its))]);
+        chains.extend([its.with_newcomer(), its.recovered(&its.rollback_of(&its))]);
     }
     chains
 }
@@ -21,10 +21,10 @@ fn no_ancestor_is_taken_for_a_stray_and_no_stray_that_has_passed_a_recovery_for_
     let chains = every_chain();
     let hashes = Vec::from_iter(chains.iter().map(|its| Vec::from_iter(its.blocks.iter().map(Header::hash))));
     for (own, own_hashes) in chains.iter().zip(&hashes) {
-        for (standing, their_hashes) in chains.iter().zip(&hashes) {
+        for (canonical, their_hashes) in chains.iter().zip(&hashes) {
             let shared = own_hashes.iter().zip(their_hashes).take_while(|(a, b)| a == b).count();
             let height = own.tip().height;
-            let kept = own.epochs.last_kept_by(&standing.epochs, height, own_hashes.last().copied());
+            let kept = own.epochs.last_kept_by(&canonical.epochs, height, own_hashes.last().copied());
             if shared == own_hashes.len().min(their_hashes.len()) {
                 assert_eq!(kept, None);
                 continue;
@@ -33,9 +33,9 @@ fn no_ancestor_is_taken_for_a_stray_and_no_stray_that_has_passed_a_recovery_for_
             let is_unshared = |handoff: &&Handoff| handoff.header.height.0 >= shared as u64;
             let has_turned = own.epochs.handoffs().iter().filter(is_unshared).any(Handoff::begins_era);
             let their_turn =
-                standing.epochs.handoffs().iter().filter(is_unshared).find(|its| its.begins_era());
+                canonical.epochs.handoffs().iter().filter(is_unshared).find(|its| its.begins_era());
             if their_turn.is_some_and(|turn| has_turned || height.next() >= turn.header.height) {
-                assert!(kept.is_some(), "{:?} beside {:?}", own.blocks, standing.blocks);
+                assert!(kept.is_some(), "{:?} beside {:?}", own.blocks, canonical.blocks);
             }
         }
     }

@@ -67,7 +67,7 @@ fn witnesses_that_are_taken_to_know_of_every_recovery_hold_a_sealer_of_each() {
         let newest = &course.last().unwrap().epochs;
         let numbers = || (0..newest.current().committee().numbers() as u16).map(ValidatorId);
         for kept in &course {
-            let decision = kept.loss_of(kept);
+            let decision = kept.rollback_of(kept);
             let sealers = certifiers(&kept.recovered(&decision), decision.round());
             for model in [Crash, Byzantine] {
                 let suffice = |set: &Set| {
@@ -87,10 +87,10 @@ fn witnesses_that_are_taken_to_know_of_every_recovery_hold_a_sealer_of_each() {
 }
 
 #[test]
-fn no_crash_epoch_goes_on_beside_the_loss_that_leaves_it() {
+fn no_crash_epoch_goes_on_beside_the_rollback_that_leaves_it() {
     for size in 1..=10 {
         let kept = History::new(size, Byzantine);
-        let (lost, mut decision) = (kept.changed(|next| next.model = Crash), kept.loss_of(&kept));
+        let (lost, mut decision) = (kept.changed(|next| next.model = Crash), kept.rollback_of(&kept));
         decision.undone.crash_epoch = lost.epochs.is_in_a_crash_epoch_beyond(&kept.epochs, &decision.base);
         let sealers = certifiers(&kept.recovered(&decision), decision.round());
         let overlap = least_overlap(&sealers, &certifiers(&lost.paid(1), Round(0)));
@@ -99,10 +99,10 @@ fn no_crash_epoch_goes_on_beside_the_loss_that_leaves_it() {
 }
 
 #[test]
-fn every_quorum_of_an_undone_set_of_members_holds_an_honest_approver_of_the_loss() {
+fn every_quorum_of_an_undone_set_of_members_holds_an_honest_approver_of_the_rollback() {
     for course in every_course() {
         let [kept, .., lost] = &course[..] else { continue };
-        let (mut decision, undone) = (kept.loss_of(lost), lost.epochs.current());
+        let (mut decision, undone) = (kept.rollback_of(lost), lost.epochs.current());
         decision.undone.member_sets = lost.epochs.member_sets_beyond(&kept.epochs, &decision.base);
         let electorate = decision.electorate(&kept.epochs.electorate());
         let numbers = || (0..undone.committee().numbers() as u16).map(ValidatorId);

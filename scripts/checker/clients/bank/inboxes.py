@@ -1,4 +1,4 @@
-"""Banks that read their inboxes, and keep the letters that recoveries have left standing."""
+"""Banks that read their inboxes, and keep the messages that recoveries have left standing."""
 
 from __future__ import annotations
 
@@ -23,16 +23,16 @@ def standing(inbox: Json) -> list[Json]:
     ]
 
 
-def claim_letter(call: Call, member: int, n: int, letter: Json) -> None:
+def claim_inbox_message(call: Call, member: int, n: int, inbox_message: Json) -> None:
     call.claim(
         "line",
         "guides/iso-20022",
-        height=letter["height"],
-        index=letter["index"],
-        tag=UUID(letter["tag"]).bytes,
+        height=inbox_message["height"],
+        index=inbox_message["index"],
+        tag=UUID(inbox_message["tag"]).bytes,
         to=bank_accounts(n, member, 0)[0],
-        outcome="held" if "hold" in letter else "settled",
-        amount=minor(re.search(r"IntrBkSttlmAmt [^>]*>([^<]*)", letter["message"])[1]),
+        outcome="held" if "hold" in inbox_message else "settled",
+        amount=minor(re.search(r"IntrBkSttlmAmt [^>]*>([^<]*)", inbox_message["message"])[1]),
     )
 
 
@@ -47,18 +47,18 @@ class Inboxes(Teller):
                 if code != 200:
                     continue
                 inbox.update(cursor=page["cursor"], page=page, read=call.t0)
-                for letter in page["letters"]:
-                    claim_letter(call, member, self.n, letter)
-                    place = letter["generation"], letter["height"], letter["index"]
-                    if found := re.search("<TxId>([^<]*)", letter["message"]):
+                for inbox_message in page["letters"]:
+                    claim_inbox_message(call, member, self.n, inbox_message)
+                    place = inbox_message["generation"], inbox_message["height"], inbox_message["index"]
+                    if found := re.search("<TxId>([^<]*)", inbox_message["message"]):
                         call.check(
                             "guides/iso-20022",
-                            f"{PRIVATE} {found[1]}<" in letter["message"],
-                            "a letter has lost its text",
+                            f"{PRIVATE} {found[1]}<" in inbox_message["message"],
+                            "a message has lost its text",
                         )
-                        if "hold" in letter and place not in inbox["letters"] and self.chance(0.8):
-                            self.spawn(self.take_hold(member, letter["hold"]))
-                    inbox["letters"][place] = letter
+                        if "hold" in inbox_message and place not in inbox["letters"] and self.chance(0.8):
+                            self.spawn(self.take_hold(member, inbox_message["hold"]))
+                    inbox["letters"][place] = inbox_message
 
     async def take_hold(self, member: int, hold: str) -> None:
         with self.log.call("http", "") as call:
@@ -67,11 +67,11 @@ class Inboxes(Teller):
                 call.claim("hold", "S11 guides/adapter", id=bytes.fromhex(hold), state="accepted")
 
     async def close_inboxes(self) -> None:
-        """Every letter that counts as standing is on the chain. Each paid message has come, unless its payer has lost it."""
+        """Every message that counts as standing is on the chain. Each paid message has come, unless its payer has lost it."""
         last = min(book["height"] for book in self.books)
         await asyncio.sleep(self.board["grace"])
         for inbox in self.inboxes:
-            payer, letters = 1 - inbox["member"], standing(inbox)
+            payer, inbox_messages = 1 - inbox["member"], standing(inbox)
             due = [
                 x["ref"]
                 for m in self.batches + self.messages
@@ -80,8 +80,8 @@ class Inboxes(Teller):
             ]
             with self.log.call("iso", ("whole inbox", inbox["member"])) as call:
                 call.t0 = inbox.get("read", call.t0)
-                for letter in letters:
-                    claim_letter(call, inbox["member"], self.n, letter)
-            places = {(x["height"], x["index"]) for x in letters}
-            with self.log.call("iso", ("letters that are due", inbox["member"], len(due))) as call:
+                for inbox_message in inbox_messages:
+                    claim_inbox_message(call, inbox["member"], self.n, inbox_message)
+            places = {(x["height"], x["index"]) for x in inbox_messages}
+            with self.log.call("iso", ("messages that are due", inbox["member"], len(due))) as call:
                 call.claim("delivered", "guides/iso-20022", refs=due, places=places, last=last, excuse=SLOW)

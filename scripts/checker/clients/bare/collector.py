@@ -22,7 +22,7 @@ UNCHECKED = [("switchyard-checks-freshness", "1")]
 class Collector(Caller):
     """Follows every validator and observer without waiting for proofs of freshness, and follows once more as a careful user would."""
 
-    PATIENCE = 120
+    PATIENCE = None  # It follows until the operators have finished, however long they take.
 
     def loops(self) -> Iterable[Awaitable[None]]:
         self.have, self.certified, self.reached = set(), set(), {}

@@ -51,7 +51,7 @@ class Version4(Caller):
             await asyncio.sleep(pause)
             if not isinstance(got := await self.to(self.validator()).call("GetCurrencies", b""), Failure):
                 issuer = F.Reader(got.bytes(2)[228:]).currencies()[1][2]
-                if issuer is not None:  # A loss may have removed it.
+                if issuer is not None:  # A rollback may have removed it.
                     await self.submit(self.job(line.ref, [line._replace(frm=issuer)]))
 
     async def place(self, line: Line) -> bytes | None:
@@ -106,11 +106,11 @@ class Version4(Caller):
             await asyncio.gather(*batch)
 
     async def long_deal(self) -> None:
-        """The last party joins once a loss has come between, or much later."""
-        deal, losses = self.deal()._replace(until=wall() + 300 * SECOND), self.board["losses"]
+        """The last party joins once a rollback has come between, or much later."""
+        deal, rollbacks = self.deal()._replace(until=wall() + 300 * SECOND), self.board["losses"]
         joins = [[Line("join", a, a, max(0, -net), deal=deal)] for a, net in deal.parties]
         await asyncio.gather(*(self.submit(self.sign(join)) for join in joins[1:]))
-        while self.board["losses"] == losses and wall() < deal.until - 275 * SECOND and not self.stopping:
+        while self.board["losses"] == rollbacks and wall() < deal.until - 275 * SECOND and not self.stopping:
             await asyncio.sleep(0.5)
         for _ in range(2):
             await self.submit(self.sign(joins[0]))

@@ -36,6 +36,8 @@ class Users(Lists, Settling, Reading, Books, Oddities):
         "old_hold": 2,
         "old_deal": 1,
         "outcome": 5,
+        "outcomes": 3,
+        "balances": 2,
         "status": 0.3,
         "bad_file": 0.3,
         "opening": 0.3,
@@ -48,7 +50,7 @@ class Users(Lists, Settling, Reading, Books, Oddities):
     }
 
     async def finish(self) -> None:
-        """Runs jobs again, as after a loss, and compares each payee's whole books with the chain that stands."""
+        """Runs jobs again, as after a rollback, and compares each payee's whole books with the canonical chain."""
 
         async def serves(kind: str, client: S.AsyncClient) -> None:
             with self.log.call("python", ("at the end", kind)) as call:

@@ -144,7 +144,7 @@ class Paying(Tries):
         await asyncio.gather(lift(), lift())
 
     async def old_fence(self) -> None:
-        """The newest fences of a backup's time are still those of the ledger after a loss, but must not serve."""
+        """The newest fences of a backup's time are still those of the ledger after a rollback, but must not serve."""
         if self.fences and self.board["losses"]:
             a, fence, raised = self.recent(self.fences)
             with self.log.call("python", ("an old fence", a, fence)) as call:

@@ -13,11 +13,23 @@ from clients.users.base import User, iso, parts_of
 from excuses import SLOW
 from formats.basics import SECOND
 from layout import FICKLE
-from record import wall
+from record import Call, wall
 
 
 def headers_in(receipt: Path) -> int:
     return F.Reader(parts_of(bytes.fromhex(json.loads(receipt.read_text())["receipt"]))["finality"]).u32()
+
+
+def claim_outcome(
+    call: Call, query: tuple[int, bytes], proved: bool, state: str | None, found: tuple
+) -> None:
+    ids, (scope, id) = "R1" if proved else "R3", query
+    if state == "final":
+        call.claim("final", ids, scope=scope, id=id, height=found[0], index=found[1], outcomes=found[2])
+    elif state == "pending":
+        call.claim("pending", ids, scope=scope, id=id)
+    elif state == "expired":
+        call.claim("never", "R2", scope=scope, id=id)
 
 
 class Reading(User):
@@ -99,20 +111,30 @@ class Reading(User):
             else:
                 x, _ = await self.python(call, "payment_status", a, UUID(bytes=id), proved=proved)
                 state, found = (None, None) if x is None else (x.state, (x.height, x.index, x.outcomes))
-            if state == "final":
-                call.claim(
-                    "final",
-                    "R1" if proved else "R3",
-                    scope=a,
-                    id=id,
-                    **dict(zip(("height", "index", "outcomes"), found, strict=False)),
-                )
-            elif state in ("pending", "expired"):
-                call.claim(
-                    *(("pending", "R1" if proved else "R3") if state == "pending" else ("never", "R2")),
-                    scope=a,
-                    id=id,
-                )
+            claim_outcome(call, (a, id), proved, state, found)
+
+    async def outcomes(self) -> None:
+        """The list is long enough for witnesses, should the member's validator be away."""
+        member = self.rng.randrange(self.n)
+        proved = self.chance(0.2) or self.board["liar"] == member
+        asked = [(a, id) for a, id in self.ids if a % self.n == member][-20:]
+        judged = len(asked) + 2
+        asked += [(self.account(member=member), F.new_id(self.rng, wall())) for _ in range(130)]
+        with self.log.call("", (member, proved)) as call:
+            queries = [(a, UUID(bytes=id)) for a, id in asked]
+            answers, _ = await self.python(call, "payment_statuses", queries, proved=proved)
+            call.reply = call.reply[:judged]
+            for query, x in zip(asked[:judged], answers or (), strict=False):
+                claim_outcome(call, query, proved, x.state, (x.height, x.index, x.outcomes))
+
+    async def balances(self) -> None:
+        member = self.rng.randrange(self.n)
+        proved = self.chance(0.5) or self.board["liar"] == member
+        numbers = [self.account(member=member) for _ in range(8)]
+        with self.log.call("", (numbers, proved)) as call:
+            amounts, _ = await self.python(call, "balances", numbers, proved=proved)
+            for a, amount in zip(numbers, amounts or (), strict=False):
+                call.claim("account", "P7" if proved else "P7 R3", number=a, balance=amount)
 
     async def look_up(self) -> None:
         if not self.jobs or len((job := self.recent(self.jobs))[1]) > 1:

@@ -88,7 +88,7 @@ class Epoch:
         return RECOVERY_EXTENSION in self.extensions
 
     def sealed_blocks(self) -> tuple[dict[int, bytes], range]:
-        """The hashes that its loss lists, by height, and the heights of the sealed blocks that it omits."""
+        """The hashes that its rollback lists, by height, and the heights of sealed blocks that it omits."""
         if SEALED_BLOCKS_EXTENSION not in self.extensions:
             return {}, range(0)
         certified, block, unlisted, hashes = decode(

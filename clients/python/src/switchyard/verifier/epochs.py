@@ -112,25 +112,25 @@ class Epochs:
         require(bool(headers) and linked, "the headers do not form a chain")
         newest = headers[-1]
         is_listed = any(
-            hashes.get(newest.height) == newest.hash for _, hashes, _ in self._losses_over(newest)
+            hashes.get(newest.height) == newest.hash for _, hashes, _ in self._rollbacks_over(newest)
         )
         if finality.certificate.signatures or not is_listed:
             self._check(newest, finality.certificate, finality.ancestry)
 
-    def _losses_over(self, header: Header) -> list[tuple[Header, dict[int, bytes], range]]:
+    def _rollbacks_over(self, header: Header) -> list[tuple[Header, dict[int, bytes], range]]:
         """The next two handoffs, and what each says of the blocks that were only sealed."""
         later = [its.header for its in self._handoffs if its.header.height > header.height][:2]
         return [(end, *end.next_epoch.sealed_blocks()) for end in later if end.next_epoch]
 
     def _require_kept(self, header: Header, ancestry: Sequence[bytes]) -> None:
-        losses, height = self._losses_over(header), header.height
-        kept = next((hashes[height] for _, hashes, _ in losses if height in hashes), None)
-        require(kept in (None, header.hash), f"a loss has given block {height} up")
-        if kept is None and any(height in left_out for _, _, left_out in losses):
-            is_ancestor = any(descends_from(end, header, ancestry) for end, _, _ in losses)
+        rollbacks, height = self._rollbacks_over(header), header.height
+        kept = next((hashes[height] for _, hashes, _ in rollbacks if height in hashes), None)
+        require(kept in (None, header.hash), f"a rollback has given block {height} up")
+        if kept is None and any(height in left_out for _, _, left_out in rollbacks):
+            is_ancestor = any(descends_from(end, header, ancestry) for end, _, _ in rollbacks)
             require(
                 is_ancestor,
-                f"a loss has kept a block {height} that was only sealed, and this may be its rival",
+                f"a rollback has kept a block {height} that was only sealed, and this may be its rival",
             )
 
     def _index_of(self, number: int) -> int:

@@ -1,4 +1,4 @@
-"""Proofs that a chain stands now, and that a block is its latest."""
+"""Proofs that a chain is canonical now, and that a block is its latest."""
 
 from .chain import Epoch, Header
 from .crypto import Purpose, digest, signed_bytes, verifies

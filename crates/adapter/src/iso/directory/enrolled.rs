@@ -5,7 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use switchyard_client::FileError;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, BankNames, Digest, Institution, Registry, SettlementAccount, Timestamp, ValidatorSet,
+};
 
 use super::file::{File, NAME};
 use super::{Bank, Directory, History};

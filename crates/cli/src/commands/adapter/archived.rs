@@ -46,7 +46,7 @@ impl Archived {
         {
             Some((_, archive)) => archive,
             None => Archive::open_under(&self.store, &self.genesis, epochs)?
-                .ok_or_else(|| Stop::Failed("it holds no block that stands".into()))?,
+                .ok_or_else(|| Stop::Failed("it holds no canonical block".into()))?,
         };
         let (count, mut blocks, mut lines) = (heights.end().0 - heights.start().0 + 1, Vec::new(), 0);
         let take = |block: Block| {

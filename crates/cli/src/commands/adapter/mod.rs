@@ -9,11 +9,10 @@ use serde_json::json;
 use switchyard_adapter::{Archive, Options, PromotionError, Service, StartError, accept_gaps, promote};
 use switchyard_server::log::{Level, Log};
 use switchyard_types::ValidatorId;
+use switchyard_user_io::{Failure, Report};
 
 use self::archived::Archived;
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
 use crate::signals::StopSignals;
 
 /// Beyond this many, threads only wake each other.
@@ -81,7 +80,7 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
             Ok(Report::new(format!("accepted {}", gaps.join(" and ")), json!({ "accepted": gaps })))
         }
         Some(Command::Promote { dir }) => {
-            let repeat = !promote(&dir, PROMOTION_WAIT).await?;
+            let repeat = !promote(&dir, PROMOTION_WAIT).await.map_err(promotion_failure)?;
             let text =
                 if repeat { "the adapter pays, and was no standby" } else { "the adapter has taken over" };
             Ok(Report::new(text, json!({ "ready": true, "repeat": repeat })))
@@ -105,30 +104,29 @@ async fn serve(args: Args, json: bool) -> Result<(), Failure> {
     let options =
         Options { member, folder, listen, listen_http, is_standby: standby, timeout: net.timeout, archive };
     // A start reads the whole database, and is as safe to cut short as by a crash. So a signal ends it at once.
-    let service = Service::open(client, options).await?;
+    let service = Service::open(client, options).await.map_err(start_failure)?;
     let (mut signals, url, http) = (StopSignals::catch()?, service.url(), service.http_url());
-    Report::new(format!("listening at {url}"), json!({ "state": "listening", "url": url, "http_url": http }))
-        .write(json)?;
+    let listening = Report::new(
+        format!("listening at {url}"),
+        json!({ "state": "listening", "url": url, "http_url": http }),
+    );
+    crate::output::print_report(&listening, json)?;
     service.run(signals.received()).await;
     Ok(())
 }
 
-impl From<PromotionError> for Failure {
-    fn from(error: PromotionError) -> Self {
-        match error {
-            PromotionError::NotNow(_) => Self::not_now("unavailable", error),
-            PromotionError::Unknown(_) => Self::unknown("unknown", error),
-        }
+fn promotion_failure(error: PromotionError) -> Failure {
+    match error {
+        PromotionError::NotNow(_) => Failure::not_now("unavailable", error),
+        PromotionError::Unknown(_) => Failure::unknown("unknown", error),
     }
 }
 
-impl From<StartError> for Failure {
-    fn from(error: StartError) -> Self {
-        match error {
-            StartError::File(file) => file.into(),
-            StartError::Key(error) => error.into(),
-            StartError::TimeZone(_) => Self::input("usage", error),
-            StartError::Listen { .. } => Self::not_now("system", error),
-        }
+fn start_failure(error: StartError) -> Failure {
+    match error {
+        StartError::File(file) => file.into(),
+        StartError::Key(error) => error.into(),
+        StartError::TimeZone(_) => Failure::input("usage", error),
+        StartError::Listen { .. } => Failure::not_now("system", error),
     }
 }

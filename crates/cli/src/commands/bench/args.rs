@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use clap::value_parser;
 use switchyard_types::limits::VALIDATORS_MAX;
-use switchyard_types::*;
+use switchyard_types::{Committee, ValidatorId, ValidatorSet};
+use switchyard_user_io::Failure;
 
 use super::workload::{NightOptions, WorkloadOptions};
-use crate::failure::Failure;
 use crate::options::NetOptions;
 
 /// Measure a test network under the reference workload, the night or a trace, and check every answer

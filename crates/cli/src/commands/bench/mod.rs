@@ -14,14 +14,15 @@ use switchyard_harness::summary::{Summary, write_tails, write_timeline};
 use switchyard_harness::tally::{SEND_DELAY_MAX, Tally};
 use switchyard_harness::trace::{self, Trace};
 use switchyard_harness::workload::Workload;
-use switchyard_types::*;
+use switchyard_types::Timestamp;
 use tokio::time::Instant;
 
 pub use self::args::Args;
 use self::args::{Action, ResultFiles, among};
-use crate::failure::{Exit, Failure};
-use crate::report::Report;
-use crate::user::destination::check_replaceable;
+use switchyard_user_io::Exit;
+use switchyard_user_io::Failure;
+use switchyard_user_io::Report;
+use switchyard_user_io::check_replaceable;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A run that measures for longer keeps nothing that grows with its length, unless it is asked to.

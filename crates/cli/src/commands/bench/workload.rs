@@ -6,11 +6,11 @@ use clap::value_parser;
 use switchyard_harness::shape::{Bursts, Mishaps, Payments, Senders, Shape, Surge};
 use switchyard_harness::tally::TIMELINE_STEP;
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
-use switchyard_types::*;
+use switchyard_types::{Committee, ValidatorId, ValidatorSet};
+use switchyard_user_io::Failure;
+use switchyard_user_io::values::seconds;
 
 use super::args::{among, list, within};
-use crate::failure::Failure;
-use crate::options::seconds;
 
 const WARM_UP_DEFAULT_MAX: Duration = Duration::from_secs(5);
 const NIGHT_RATE: f64 = 100_000.0;

@@ -3,14 +3,15 @@ use std::path::PathBuf;
 use serde_json::json;
 use switchyard_client::Network;
 use switchyard_node::ports::Host;
-use switchyard_types::*;
+use switchyard_payment_files::accounts_file::AccountsFile;
+use switchyard_payment_files::money_file;
+use switchyard_types::{
+    AccountId, CurrencyId, FoundingCurrency, GENESIS_VERSION, Genesis, Member, PublicKey, ValidatorId,
+};
+use switchyard_user_io::{Failure, Report, values};
 
-use crate::failure::Failure;
+use crate::options::Checks;
 use crate::protocols;
-use crate::report::Report;
-use crate::user::accounts_file::AccountsFile;
-use crate::user::money_file::{self, Checks};
-use crate::user::values;
 
 /// Add a member and its opening accounts, from their public keys. The first call starts the genesis
 #[derive(clap::Args)]
@@ -66,7 +67,11 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     }
     let (member, first_account) = (ValidatorId(genesis.members.len() as u16), genesis.accounts.len());
     let read = |path| {
-        money_file::read(path, &mut AccountsFile { member, currencies: &genesis.currencies }, &args.checks)
+        money_file::read(
+            path,
+            &mut AccountsFile { member, currencies: &genesis.currencies },
+            &(&args.checks).into(),
+        )
     };
     let file = args.accounts.as_deref().map(read).transpose()?;
     let (accounts, total) = file.map(|file| (file.records, file.total)).unwrap_or_default();
@@ -126,7 +131,7 @@ fn draft(args: &Args) -> Result<Network, Failure> {
             format!("{} holds no genesis: give --network-name to start one", args.net.display()),
         )
     })?;
-    let (protocol, model) = protocols::all()[0];
+    let (protocol, model) = switchyard_modules::models()[0];
     let currency = |(code, exponent)| FoundingCurrency { code, exponent, issuer: None };
     let genesis = Genesis {
         version: GENESIS_VERSION,

@@ -7,11 +7,12 @@ use std::path::Path;
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 use switchyard_crypto::HashDomain;
-use switchyard_types::*;
+use switchyard_payment_files::accounts_file::AccountsFile;
+use switchyard_payment_files::money_file;
+use switchyard_types::{Account, Digest, Genesis, PublicKey, ValidatorId};
+use switchyard_user_io::Failure;
 
-use crate::failure::Failure;
-use crate::user::accounts_file::AccountsFile;
-use crate::user::money_file::{self, Checks};
+use crate::options::Checks;
 
 const HOLDING: HashDomain = HashDomain::new("switchyard 1 holding");
 const KEYS_SHOWN_MAX: usize = 5;
@@ -126,7 +127,7 @@ pub fn compare(
     checks: &Checks,
 ) -> Result<(), Failure> {
     let mut layout = AccountsFile { member, currencies: &genesis.currencies };
-    let file = path.map(|path| money_file::read(path, &mut layout, checks)).transpose()?;
+    let file = path.map(|path| money_file::read(path, &mut layout, &checks.into())).transpose()?;
     let (records, lines) = file.map(|file| (file.records, file.lines)).unwrap_or_default();
     let held: Vec<_> =
         genesis.accounts.iter().enumerate().filter(|(_, account)| account.member == member).collect();

@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use serde_json::json;
 use switchyard_client::{Network, Signer};
-use switchyard_types::*;
+use switchyard_types::{FoundingCurrency, Genesis, Member, NetworkId, ValidatorId, limits};
+use switchyard_user_io::values::show_time;
+use switchyard_user_io::{Exit, Failure, Report};
 
 use self::holdings::{Holding, Money};
-use crate::failure::{Exit, Failure};
+use crate::options::Checks;
 use crate::protocols;
-use crate::report::Report;
-use crate::user::money_file::Checks;
-use crate::user::values::show_time;
 
 /// No block is older than the genesis, so one that is dated later than this would make payments expire.
 const AHEAD_MAX: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 2);

@@ -9,10 +9,9 @@ use std::fs;
 
 use serde_json::json;
 use switchyard_client::{Network, read_genesis, write_genesis};
+use switchyard_user_io::{Failure, Report};
 
 use super::Draft;
-use crate::failure::Failure;
-use crate::report::Report;
 
 /// Where the accounts stay, since a validator needs them.
 const LONG_FILE: &str = "genesis-long.json";

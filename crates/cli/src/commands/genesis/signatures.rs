@@ -8,9 +8,8 @@ use std::path::{Path, PathBuf};
 
 use switchyard_client::{Placement, Signer, create_folder, write_file};
 use switchyard_crypto::{Context, Purpose};
-use switchyard_types::*;
-
-use crate::failure::Failure;
+use switchyard_types::{Genesis, ValidatorId};
+use switchyard_user_io::Failure;
 
 const FOLDER: &str = "signatures";
 

@@ -1,9 +1,8 @@
 use serde_json::json;
-use switchyard_types::*;
+use switchyard_types::{Contact, ValidatorId};
+use switchyard_user_io::{Failure, Report};
 
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
 
 /// Show the members, present and retired, with the addresses and certificates that they have posted
 #[derive(clap::Args)]
@@ -20,7 +19,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let (mut text, mut members) =
         (format!("{} members, of whom {quorum} are a quorum\n", committee.size()), Vec::new());
     for member in (0..committee.numbers() as u16).map(ValidatorId) {
-        // A number that a loss has retired has no name.
+        // A number that a rollback has retired has no name.
         let Some(name) = roster.name(&client.network().genesis.members, member) else { continue };
         let (contact, keeper) =
             (roster.contacts.get(&member).cloned().unwrap_or_default(), roster.keeper(member));

@@ -5,13 +5,12 @@ mod now;
 pub mod post;
 mod resume;
 
-pub use self::motion::require_ready;
 pub use self::now::admit;
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::user::motion_file::{ApproveArgs, MotionFile};
+use switchyard_user_io::{Failure, Report};
 
-/// Admit or retire a member by motion, list the members, post your addresses and certificates, or resume after a loss
+use crate::user::signing::ApproveArgs;
+
+/// Admit or retire a member by motion, list the members, post your addresses and certificates, or resume after a rollback
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -38,7 +37,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         Step::Resume(args) => resume::run(args).await,
         Step::Apply(args) => newcomer::apply(args),
         Step::Propose(args) => motion::propose(args).await,
-        Step::Approve(args) => MotionFile::<switchyard_types::MembershipMotion>::approve(args),
+        Step::Approve(args) => args.approve::<switchyard_types::MembershipMotion>(),
         Step::Submit(args) => motion::submit(args).await,
         Step::Join(args) => newcomer::join(args).await,
         Step::Now(args) => now::run(args).await,

@@ -8,19 +8,18 @@ use serde_json::json;
 use switchyard_client::{
     Client, Credentials, Network, Signer, certificate_fingerprint, create_folder, key_file, write_genesis,
 };
+use switchyard_motions::members::await_epoch_end;
 use switchyard_node::ports::Host;
 use switchyard_node::{CONFIG_FILE, Config};
-use switchyard_types::*;
+use switchyard_types::{Member, MemberApplication, ValidatorId};
+use switchyard_user_io::{Document, Failure, Report};
 
-use super::motion::await_epoch_end;
 use super::post::contact_at;
 use crate::commands::init::{
     CLIENT_FOLDER, ListenOptions, copy, own_tls_files, write_checkpoint, write_credentials,
 };
-use crate::failure::Failure;
+use crate::commands::node::node_failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::document::Document;
 
 pub const KEY_FILE: &str = "validator.key";
 
@@ -168,7 +167,7 @@ pub async fn set_up(
     write_checkpoint(dir, &epochs)?;
     observer.map(|folder| take_data(folder, &dir.join(&config.data))).transpose()?;
     // There is no mark, so the validator rejoins before it votes. That is safe even if this has run on another machine too.
-    config.create(&dir.join(CONFIG_FILE))?;
+    config.create(&dir.join(CONFIG_FILE)).map_err(node_failure)?;
     let (config, net) = (dir.join(CONFIG_FILE).display().to_string(), clients.display().to_string());
     let text = format!(
         "validator {member} is set up\nstart it with: switchyard node --config {config}\nits clients use: --net {net}"

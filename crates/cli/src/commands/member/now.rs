@@ -9,20 +9,24 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use switchyard_client::{Client, certificate_fingerprint};
 use switchyard_engine::Phase;
+use switchyard_motions::Business;
+use switchyard_motions::members::{POLL_INTERVAL, admission, await_epoch_end, require_ready};
 use switchyard_node::CONFIG_FILE;
 use switchyard_node::ports::{Host, PORTS_PER_VALIDATOR};
 use switchyard_node::survey::View;
 use switchyard_node::test_network::{add_validator, is_supervised, validator_folder};
-use switchyard_types::*;
+use switchyard_types::{
+    Action, EpochNumber, Header, MemberApplication, MemberOrder, MembershipMotion, Outcome, Roster, TestKey,
+    TestNetwork, ValidatorId,
+};
+use switchyard_user_io::{Exit, Failure, Report};
 use tokio::time::sleep;
 
-use super::motion::*;
+use super::motion::Leaving;
 use super::post::contact_at;
 use crate::commands::checkpoint::Trace;
-use crate::failure::{Exit, Failure};
+use crate::commands::node::node_failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::Business;
 use crate::user::sending::send;
 
 /// On a test network, approve and carry out a change of members, and start a newcomer's validator
@@ -51,7 +55,7 @@ pub async fn run(Args { admit: name, address, leaving, net }: Args) -> Result<Re
     };
     let (member, host, report) = match unfinished_admission(&client, &net.net, &name).await? {
         Some((member, host)) => {
-            add_validator(&net.net, client.network(), member, &host)?;
+            add_validator(&net.net, client.network(), member, &host).map_err(node_failure)?;
             let (text, epoch) = (format!("{name} is member {member} already"), newest.epoch_after());
             (member, host, Report::new(text, json!({ "member": member, "epoch": epoch })))
         }
@@ -73,10 +77,10 @@ pub async fn admit(
     patience: Duration,
 ) -> Result<(ValidatorId, Report), Failure> {
     let test = client.network().genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
-    let member = next_member(client);
+    let member = client.epochs().next_member();
     let motion = admission(client, newest, application(client, test, name, (member, host))?);
     let report = carry(client, test, motion, patience).await?;
-    add_validator(net, client.network(), member, host)?;
+    add_validator(net, client.network(), member, host).map_err(node_failure)?;
     Ok((member, report))
 }
 

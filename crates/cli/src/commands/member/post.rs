@@ -3,11 +3,10 @@ use std::path::PathBuf;
 use serde_json::json;
 use switchyard_client::{certificate_fingerprint, check_address};
 use switchyard_node::ports::Host;
-use switchyard_types::*;
+use switchyard_types::{Contact, Digest, MemberOrder, Outcome};
+use switchyard_user_io::{Failure, Report};
 
 use crate::commands::order::OrderOptions;
-use crate::failure::Failure;
-use crate::report::Report;
 
 /// Put your validator's addresses or your certificates on the chain, where every validator and client follows them. What
 /// you leave out stays as it is

@@ -1,12 +1,11 @@
 use futures_util::future::join_all;
 use serde_json::json;
 use switchyard_client::{Cause, Client};
-use switchyard_types::*;
+use switchyard_types::{AccountId, MemberOrder, Outcome, Scope};
+use switchyard_user_io::{Failure, Report};
 use tokio::time::{Duration, sleep, timeout};
 
 use crate::commands::order::OrderOptions;
-use crate::failure::Failure;
-use crate::report::Report;
 use crate::user::receipts::{Run, Summary};
 use crate::user::sending::require_authority;
 
@@ -14,7 +13,7 @@ use crate::user::sending::require_authority;
 const READMISSION_WAIT_MAX: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Let your accounts pay again after an accepted loss. First repeat the freezes, account keys, posts and motions that it has
+/// Let your accounts pay again after an accepted rollback. First repeat the freezes, account keys, posts and motions that it has
 /// undone
 #[derive(clap::Args)]
 pub struct Args {

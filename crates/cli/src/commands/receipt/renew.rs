@@ -5,13 +5,12 @@
 
 use std::path::Path;
 
-use switchyard_types::*;
+use switchyard_audit::Offline;
+use switchyard_types::{AnyReceipt, EpochChain, LineReceipt, ProofError, Provenance, Receipt};
+use switchyard_user_io::{Destination, Failure, Report};
 
-use crate::commands::verify::{self, Saved};
-use crate::failure::Failure;
-use crate::offline::Offline;
-use crate::report::Report;
-use crate::user::destination::Destination;
+use crate::commands::verify;
+use crate::commands::verify::Saved;
 use crate::user::line_receipt;
 use crate::user::receipts::Summary;
 

@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, HashSet};
 
 use switchyard_archive::ArchiveError;
+use switchyard_audit::Offline;
 use switchyard_client::{Holder, HolderStatement, Holdings, Row};
 use switchyard_replica::AnyLedger;
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, Block, Commit, Entry, Outcome, Timestamp};
+use switchyard_user_io::values::show_time;
+use switchyard_user_io::{Failure, Report};
 
-use super::layout::{self, Shown};
+use super::layout;
+use super::layout::Shown;
 use super::sink::Sink;
-use crate::failure::Failure;
-use crate::offline::Offline;
-use crate::report::Report;
-use crate::user::values::show_time;
 
 pub fn run(
     offline: &Offline,
@@ -68,7 +68,7 @@ pub fn run(
     statement.require_balanced()?;
     sink.push(&layout::position(&statement, "closing", &statement.closing))?;
     let (remark, totals) =
-        Report::new("", layout::totals(&statement)).followed_by(offline.standing()).into_parts();
+        Report::new("", layout::totals(&statement)).followed_by(offline.canonical()).into_parts();
     note!("{}", remark.trim());
     sink.finish(totals)
 }

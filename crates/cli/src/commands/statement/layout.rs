@@ -17,10 +17,10 @@
 use serde::Serialize;
 use serde_json::{Value, json};
 use switchyard_client::{Balance, HolderStatement, Position, StatementRow, Turnover};
+use switchyard_user_io::table::{Table, Untrusted};
+use switchyard_user_io::values::{show_time, wide, with_texts};
 
 use crate::user::rows::{Cells, DETAIL_COLUMNS, Digits};
-use crate::user::table::{Table, Untrusted};
-use crate::user::values::{show_time, wide, with_texts};
 
 const COLUMNS: [&str; 13] = [
     "kind",

@@ -4,12 +4,11 @@ mod sink;
 
 use std::path::PathBuf;
 
+use switchyard_user_io::{Failure, Report};
+
 use self::layout::Shown;
 use self::sink::Sink;
-use crate::failure::Failure;
-use crate::offline::{ArchiveOption, Offline};
-use crate::options::NetOptions;
-use crate::report::Report;
+use crate::options::{ArchiveOption, NetOptions};
 use crate::user::holder::HolderOptions;
 use crate::user::period::PeriodOptions;
 
@@ -34,7 +33,7 @@ pub struct Args {
 
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     if let Some(url) = &args.source.archive {
-        let offline = Offline::open(&args.net, url).await?;
+        let offline = args.net.open_archive(url).await?;
         let holder = args.holder.among(offline.archive.epochs().current().committee())?;
         return archived::run(
             &offline,

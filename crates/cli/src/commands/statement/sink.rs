@@ -3,12 +3,11 @@
 use std::path::Path;
 
 use serde_json::Value;
+use switchyard_user_io::{Destination, Failure, Report};
 
-use super::layout::{self, Shown};
-use crate::failure::Failure;
+use super::layout;
+use super::layout::Shown;
 use crate::output::print_with;
-use crate::report::Report;
-use crate::user::destination::Destination;
 use crate::user::spool::{Spool, SpooledList};
 
 pub enum Sink {

@@ -57,7 +57,7 @@ mod tests {
     use switchyard_types::Timestamp;
 
     use super::*;
-    use crate::commands::status::sample_status;
+    use switchyard_node::survey::sample_status;
 
     #[test]
     fn clocks_that_would_refuse_a_transfer_are_an_obstacle() {

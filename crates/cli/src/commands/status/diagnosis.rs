@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use switchyard_engine::{CLOCKS_ADVICE, EngineStatus, Phase};
-use switchyard_types::*;
+use switchyard_types::{Committee, Switch, ValidatorId};
 
 /// Longer than replacing a leader takes.
 const STALL_MIN: Duration = Duration::from_secs(3);
@@ -25,7 +25,7 @@ pub enum State {
     Behind,
     /// The validators would take no transfer from this machine. Nothing here shows whose clocks are wrong.
     ClocksDiffer,
-    /// Blocks are committed, but no member has resumed since a loss, so no account can pay.
+    /// Blocks are committed, but no member has resumed since a rollback, so no account can pay.
     Suspended,
 }
 
@@ -173,7 +173,7 @@ pub fn sample_peer(number: u16) -> switchyard_engine::PeerStatus {
         voting: true,
         draining: false,
         off_stream: false,
-        height: Height(9),
+        height: switchyard_types::Height(9),
         round_trip_us: None,
         sync_us: 500,
         clock_skew_us: 0,
@@ -185,61 +185,10 @@ pub fn sample_peer(number: u16) -> switchyard_engine::PeerStatus {
 }
 
 #[cfg(test)]
-pub fn sample_status() -> EngineStatus {
-    EngineStatus {
-        sealed_members: None,
-        sealed_headers: Vec::new(),
-        follows_intact: false,
-        awaits_key: false,
-        frontier: Frontier {
-            round: Round(0),
-            sequence: Sequence(0),
-            proposal: Digest::ZERO,
-            height: Height(0),
-            block: Digest::ZERO,
-        },
-        turn: None,
-        key: None,
-        attests: false,
-        stands_still: false,
-        is_before_upgrade: false,
-        versions: switchyard_engine::Versions {
-            active: FormatVersion::V3,
-            runs: FormatVersion::V3,
-            ready: Vec::new(),
-            needed: None,
-        },
-        start: Digest::ZERO,
-        uptime_us: 0,
-        age_us: 0,
-        phase: Phase::Voting,
-        height: Height(9),
-        epoch: EpochNumber(1),
-        protocol: "raft".into(),
-        model: FaultModel::Crash,
-        leader: Some(ValidatorId(0)),
-        panel: None,
-        round: Round(1),
-        pending_switch: None,
-        motions: 0,
-        quorum: 25,
-        voters: 30,
-        network_height: Height(9),
-        waiting_us: 0,
-        network_time: Timestamp(0),
-        wall_time: Timestamp(0),
-        awaits_clocks: false,
-        doubts_time: false,
-        holds_await_clocks: false,
-        buffered_bytes: Vec::new(),
-        peers: Vec::new(),
-        evidence: Vec::new(),
-        counters: Default::default(),
-    }
-}
-
-#[cfg(test)]
 mod tests {
+    use switchyard_node::survey::sample_status;
+    use switchyard_types::{FaultModel, FormatVersion, Height};
+
     use super::*;
 
     fn diagnose(change: impl FnOnce(&mut EngineStatus)) -> Diagnosis {

@@ -9,14 +9,13 @@ use serde::Serialize;
 use switchyard_client::{Client, Error, StatusReply};
 use switchyard_engine::{Counters, PeerStatus, Phase, VOUCH_ADVICE, Versions};
 use switchyard_node::survey::{View, is_over_releases, survey_by_member};
-use switchyard_types::*;
+use switchyard_types::{
+    EpochNumber, Equivocation, FaultModel, Height, NetworkId, Round, Switch, ValidatorId,
+};
+use switchyard_user_io::{Exit, Failure, Report};
 
-#[cfg(test)]
-pub use self::diagnosis::sample_status;
 use self::diagnosis::{Diagnosis, State};
-use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
-use crate::report::Report;
 
 /// A frozen validator must not hold up the view of the others.
 const SURVEY_PATIENCE_MAX: Duration = Duration::from_secs(2);
@@ -47,8 +46,8 @@ struct Status {
     height: Height,
     network_height: Height,
     oldest_height: u64,
-    /// In the viewer's last second.
-    transfers_per_second: u32,
+    /// In the viewer's last second, if its release says.
+    transfers_per_second: Option<u32>,
     epoch: EpochNumber,
     protocol: String,
     model: FaultModel,
@@ -58,7 +57,7 @@ struct Status {
     panel: Option<Vec<ValidatorId>>,
     pending_switch: Option<Switch>,
     versions: Versions,
-    /// The members that have yet to resume after a loss. None if that cannot be read now.
+    /// The members that have yet to resume after a rollback. None if that cannot be read now.
     suspended: Option<Vec<ValidatorId>>,
     quorum: usize,
     voters: usize,
@@ -140,7 +139,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 if status.validators.iter().all(is_suspended) {
                     status.diagnosis.state = State::Suspended;
                     status.diagnosis.explanation =
-                        "no account can pay, since no member has resumed after a loss".into();
+                        "no account can pay, since no member has resumed after a rollback".into();
                     Exit::NotNow
                 } else {
                     Exit::Done
@@ -262,7 +261,7 @@ impl Status {
             test_network: genesis.test.is_some(),
             validators: committee.validators().map(row).collect(),
             diagnosis: Diagnosis::of(validator, committee, &engine, node.hung)
-                .at_rate(node.transfers_per_second),
+                .at_rate(node.transfers_per_second.unwrap_or(0)),
             warnings: warnings(answers.values().flatten()),
             validator,
             version: node.version,
@@ -346,6 +345,8 @@ impl Row {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_node::survey::sample_status;
+
     use switchyard_engine::EngineStatus;
 
     use super::*;

@@ -10,13 +10,13 @@ use serde_json::json;
 use switchyard_engine::{EngineStatus, Phase};
 use switchyard_node::Config;
 use switchyard_types::ValidatorId;
+use switchyard_user_io::values::seconds;
+use switchyard_user_io::{Failure, Report};
 use tokio::time::{sleep, timeout};
 
 use self::process::{Process, page_at};
 use self::turns::Outlook;
-use crate::failure::Failure;
-use crate::options::seconds;
-use crate::report::Report;
+use crate::commands::node::node_failure;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A status that may be older than this could miss the stops of the present turn.
@@ -48,7 +48,7 @@ enum Verdict {
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let config = Config::load(&args.config)?;
+    let config = Config::load(&args.config).map_err(node_failure)?;
     let me = config.validator;
     let report = |text: &str, stopped: bool| {
         Ok(Report::new(

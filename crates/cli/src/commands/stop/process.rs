@@ -14,8 +14,7 @@ use serde::Deserialize;
 use switchyard_engine::EngineStatus;
 use switchyard_node::Config;
 use switchyard_types::ValidatorId;
-
-use crate::failure::Failure;
+use switchyard_user_io::Failure;
 
 pub struct Process {
     pid: Pid,

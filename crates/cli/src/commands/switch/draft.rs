@@ -2,15 +2,12 @@
 
 use std::path::PathBuf;
 
-use serde_json::{Value, json};
-use switchyard_types::*;
+use switchyard_motions::{MotionFile, switch as prospects};
+use switchyard_types::Motion;
+use switchyard_user_io::{Failure, Report};
 
-use super::{Target, prospects};
-use crate::failure::Failure;
+use super::Target;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::{Business, MotionFile};
-use crate::user::receipts::describe_motion;
 
 /// Write a motion to switch, for members to approve
 #[derive(clap::Args)]
@@ -30,19 +27,6 @@ pub struct CancelArgs {
     file: PathBuf,
     #[command(flatten)]
     net: NetOptions,
-}
-
-impl Business for Motion {
-    const FORMAT: &str = "switchyard switch";
-
-    fn describe(&self) -> String {
-        describe_motion(self)
-    }
-
-    fn to_json(&self) -> Value {
-        let Self { switch: Switch { protocol, model, height }, cancel, .. } = self;
-        json!({"protocol": protocol, "model": model, "height": height, "cancel": cancel})
-    }
 }
 
 pub async fn propose(args: ProposeArgs) -> Result<Report, Failure> {

@@ -12,15 +12,12 @@
 
 mod draft;
 mod now;
-mod prospects;
 mod submit;
 
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Height, Motion, Switch};
+use switchyard_user_io::{Failure, Report};
 
-pub use self::submit::require_ready;
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::user::motion_file::{ApproveArgs, MotionFile};
+use crate::user::signing::ApproveArgs;
 
 /// Change the consensus protocol, by a motion that members approve
 #[derive(clap::Args)]
@@ -42,7 +39,7 @@ enum Step {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose(args) => draft::propose(args).await,
-        Step::Approve(args) => MotionFile::<Motion>::approve(args),
+        Step::Approve(args) => args.approve::<Motion>(),
         Step::Show(args) => submit::show(args).await,
         Step::Submit(args) => submit::submit(args).await,
         Step::Cancel(args) => draft::cancel(args).await,

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use serde_json::json;
 use switchyard_client::{Client, Error};
-use switchyard_types::*;
+use switchyard_motions::switch as prospects;
+use switchyard_types::{Epoch, Height, Motion, Outcome, Switch};
+use switchyard_user_io::{Failure, Report};
 use tokio::time::timeout;
 
-use super::{Target, prospects};
-use crate::failure::Failure;
+use super::Target;
 use crate::options::NetOptions;
-use crate::report::Report;
 
 /// How often the wait reports progress, and checks that the switch is still pending.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);

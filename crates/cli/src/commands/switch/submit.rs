@@ -3,19 +3,17 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use switchyard_client::{Client, now};
+use switchyard_client::now;
+use switchyard_motions::members::live_generation;
+use switchyard_motions::words::describe_motion;
+use switchyard_motions::{MotionFile, OTHER_GENERATION, switch as prospects};
 use switchyard_types::limits::EMPTY_BLOCKS_MAX;
-use switchyard_types::*;
+use switchyard_types::{MemberOrder, Motion, Outcome, ValidatorId};
+use switchyard_user_io::values::show_time;
+use switchyard_user_io::{Failure, Report};
 
-use super::prospects;
 use crate::commands::order::{OrderOptions, Risks};
-use crate::failure::Failure;
 use crate::options::NetOptions;
-use crate::report::Report;
-use crate::user::motion_file::{MotionFile, OTHER_GENERATION};
-use crate::user::receipts::describe_motion;
-use crate::user::signing::live_generation;
-use crate::user::values::show_time;
 
 /// List a motion's approvals, who can run its protocol, and when the switch would come
 #[derive(clap::Args)]
@@ -99,15 +97,4 @@ pub async fn submit(SubmitArgs { files, mut options, leave_behind }: SubmitArgs)
     let (order, risks) =
         (MemberOrder::Switch(Box::new(approved)), Risks { leave_behind, ..Risks::default() });
     Ok(options.give_made(|_, _| order, |_| Some(ValidatorId(0)), risks).await?.followed_by(switch))
-}
-
-/// Refuses a motion that the ledger would refuse, or whose switch would stall the network.
-pub async fn require_ready(client: &Client, motion: &Motion, leave_behind: bool) -> Result<(), Failure> {
-    let newest = client.latest_header().await?;
-    prospects::require_open(client, motion, &newest).await?;
-    if motion.cancel {
-        Ok(())
-    } else {
-        prospects::require_support(client, &motion.switch, &newest, leave_behind).await
-    }
 }

@@ -327,7 +327,7 @@ fn post_clients(net: &Net, guest: &str) {
     post(&net.folder, 1, &format!("--client-certificates HOME/client/client.pem {guest}"));
 }
 
-/// Member 1 withdraws the certificate of a guest, and a loss undoes that. The validators keep all files but the `lost` ones.
+/// Member 1 withdraws the certificate of a guest, and a rollback undoes that. The validators keep all files but the `lost` ones.
 fn undo_a_withdrawal(lost: &[&str]) -> Net {
     let mut founded = found();
     let net = &mut founded;
@@ -381,7 +381,7 @@ fn a_client_that_only_a_suspended_members_record_admits_can_give_orders_but_cann
     for line in
         [&format!("balance {account}"), "block 1", &format!("receipt --from {account} --name rent"), &pay]
     {
-        guest(line).fails(1, "has been suspended since a loss");
+        guest(line).fails(1, "has been suspended since a rollback");
     }
     assert_eq!(guest("status").done()["suspended"], serde_json::json!([1]));
     run(&net.folder, 0, &format!("balance {account} --validator 2")).done();
@@ -393,7 +393,7 @@ fn a_client_that_only_a_suspended_members_record_admits_can_give_orders_but_cann
 }
 
 #[test]
-fn a_withdrawn_client_stays_out_after_a_loss() {
+fn a_withdrawn_client_stays_out_after_a_rollback() {
     let net = &mut undo_a_withdrawal(&[]);
     (0..3).for_each(|member| resume(net, member));
     assert!(!is_admitted(net));

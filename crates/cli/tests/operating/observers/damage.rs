@@ -80,7 +80,7 @@ fn lost_snapshots_stop_pruning_but_no_reader() {
 #[test]
 fn a_bucket_may_take_over_half_a_minute_for_an_answer_that_keeps_coming() {
     let said = audit_of_bucket(b"<ListBucketResult></ListBucketResult>", Duration::from_millis(900));
-    assert!(said.contains("holds no block"), "{said}");
+    assert!(said.contains("holds no canonical block"), "{said}");
 }
 
 /// A known issue. The library fails the whole list.
@@ -89,7 +89,7 @@ fn a_bucket_may_take_over_half_a_minute_for_an_answer_that_keeps_coming() {
 fn known_bug_one_odd_name_makes_a_bucket_unreadable() {
     let list = b"<ListBucketResult><CommonPrefixes><Prefix>chain/index/../</Prefix></CommonPrefixes></ListBucketResult>";
     let said = audit_of_bucket(list, Duration::ZERO);
-    assert!(said.contains("holds no block"), "{said}");
+    assert!(said.contains("holds no canonical block"), "{said}");
 }
 
 /// What an audit says of a bucket that answers once with this `list`, and pauses before each byte.

@@ -438,7 +438,7 @@ fn a_named_payment_needs_no_observer() {
 
 /// Each new leader commits a proposal that makes no block.
 #[test]
-fn it_goes_on_after_a_loss_that_has_given_up_only_empty_proposals() {
+fn it_goes_on_after_a_rollback_that_has_given_up_only_empty_proposals() {
     let mut doomed = Doomed::start();
     doomed.switch_to(&["raft"]);
     doomed.back_up(&doomed.pay(2)["height"]);

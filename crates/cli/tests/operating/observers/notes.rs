@@ -9,8 +9,8 @@ use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
 use crate::recovery::{approve, await_stall_from};
 
-/// The archive's index still lists the undone payment. It also gives the height of the last block that stands.
-fn note_a_loss() -> (Doomed, u64) {
+/// The archive's index still lists the undone payment. It also gives the height of the last canonical block.
+fn note_a_rollback() -> (Doomed, u64) {
     let (doomed, mut archiver, lost) = lose_a_payment();
     let folder = &doomed.net.folder;
     for home in ALL.map(|validator| folder.path(format!("validator-{validator}"))) {
@@ -26,7 +26,7 @@ fn note_a_loss() -> (Doomed, u64) {
 
 #[test]
 fn neither_a_new_observer_nor_a_second_recovery_passes_over_it() {
-    let (mut doomed, standing) = note_a_loss();
+    let (mut doomed, canonical) = note_a_rollback();
     doomed.net.processes.kill_all();
     let folder = &doomed.net.folder;
     let observer = Observer::start(folder, "--dir new --from-archive vault");
@@ -43,11 +43,11 @@ fn neither_a_new_observer_nor_a_second_recovery_passes_over_it() {
     doomed.net.processes.start_all().unwrap();
     await_stall_from(folder, &ALL, &1.into());
     let answer = folder.run("recover propose second.json --accept-loss --archive vault").json.to_string();
-    assert_eq!((reached <= standing, answer.contains("a recovery noted in")), (true, true), "{answer}");
+    assert_eq!((reached <= canonical, answer.contains("a recovery noted in")), (true, true), "{answer}");
 }
 
 #[test]
-fn an_archiver_lists_the_standing_part_of_an_object_again() {
+fn an_archiver_lists_the_canonical_part_of_an_object_again() {
     let mut doomed = Doomed::start();
     let lost = doomed.pay(500);
     doomed.net.folder.is_miniature = true;
@@ -63,9 +63,9 @@ fn an_archiver_lists_the_standing_part_of_an_object_again() {
     let folder = &doomed.net.folder;
     await_archived(&mut Observer::start(folder, "--dir second --archive vault"), &doomed.pay(3));
     assert_eq!(folder.run(AUDIT).done()["given_up"][0]["first_entry"], 0);
-    let ends_before_the_loss = |file: &std::path::PathBuf| {
+    let ends_before_the_rollback = |file: &std::path::PathBuf| {
         let last = file.file_name().unwrap().to_str().unwrap().split('-').nth(1).unwrap();
         last.parse::<u64>().unwrap() < number(&lost["height"])
     };
-    assert!(files_in(&folder.path("vault/commits")).iter().any(ends_before_the_loss));
+    assert!(files_in(&folder.path("vault/commits")).iter().any(ends_before_the_rollback));
 }

@@ -13,7 +13,7 @@ use crate::recovery::{approve, await_stall_from};
 const RECEIPT: &str = "receipt --from 0 --archive vault --name";
 
 #[test]
-fn an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_most_keys() {
+fn an_archiver_halts_and_warns_its_readers_after_a_rollback_that_undoes_most_keys() {
     let mut doomed = Doomed::start();
     let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
     (0..3).for_each(|member| rekey(&mut doomed, member));
@@ -27,7 +27,7 @@ fn an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_most_keys() 
 }
 
 #[test]
-fn an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_keys_of_both_kinds() {
+fn an_archiver_halts_and_warns_its_readers_after_a_rollback_that_undoes_keys_of_both_kinds() {
     let mut doomed = Doomed::start();
     let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
     replace_keys_of_both_kinds(&mut doomed);
@@ -63,10 +63,10 @@ fn one_sources_poor_copy_of_a_decision_does_not_keep_an_observer_from_halting() 
     observer.await_exit().fails(2, "a recovery has given up");
 }
 
-/// A known issue. Only replaced keys seal and approve the loss, as their thieves could. Validator 3 was away.
+/// A known issue. Only replaced keys seal and approve the rollback, as their thieves could. Validator 3 was away.
 #[test]
 #[should_panic(expected = "[false, false, false] have noticed")]
-fn known_bug_nobody_notices_a_loss_whose_drafter_knew_nothing_of_the_later_keys() {
+fn known_bug_nobody_notices_a_rollback_whose_drafter_knew_nothing_of_the_later_keys() {
     let (mut doomed, restored) = (Doomed::start(), &ALL[..3]);
     let mut archiver = Observer::ready(&doomed.net.folder, "--dir archiver --archive vault");
     replace_keys_of_both_kinds(&mut doomed);
@@ -83,13 +83,18 @@ fn known_bug_nobody_notices_a_loss_whose_drafter_knew_nothing_of_the_later_keys(
     doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
     approve(&doomed.net.folder, "recover approve decision.json");
     doomed.run("recover submit decision.json").done();
+    // A reader goes by whichever it hears first, the recovery or validator 3's later keys. So it is tried beside each alone.
+    let reader_notices = |doomed: &Doomed| doomed.run(&format!("{RECEIPT} n2")).exit != 0;
+    assert!(reader_notices(&doomed), "it has heard the recovery, and gives the undone receipt");
     doomed.net.processes.start(ValidatorId(3)).unwrap();
     let (deadline, given_up) =
         (Instant::now() + Duration::from_secs(4), doomed.net.folder.path("validator-3/data/given-up"));
     await_that("both halt", || archiver.has_ended() && given_up.exists() || Instant::now() > deadline);
-    // The reader would go by whichever it hears first, the recovery or validator 3's later keys. This leaves it the archive.
+    restored.iter().for_each(|its| doomed.net.processes.kill(ValidatorId(*its)));
+    let beside_later_keys = reader_notices(&doomed);
     doomed.net.processes.kill_all();
-    let noticed = [archiver.has_ended(), given_up.exists(), doomed.run(&format!("{RECEIPT} n2")).exit != 0];
+    assert_eq!(reader_notices(&doomed), beside_later_keys, "validator 3 makes a difference");
+    let noticed = [archiver.has_ended(), given_up.exists(), beside_later_keys];
     assert!(noticed == [true; 3], "of the archiver, the validator and the reader, {noticed:?} have noticed");
 }
 

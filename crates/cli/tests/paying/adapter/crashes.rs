@@ -234,3 +234,25 @@ fn compare_with_the_chain(trouble: impl Fn(&Scene, &Net, Adapter, &mut ChaCha8Rn
         assert!(story.settled.iter().skip(1).all(|told| told["repeat"] == true), "{key}: {story:?}");
     }
 }
+
+/// A shell sends that signal to its jobs when its user logs out, and the kernel to a paused job whose shell has ended.
+#[test]
+fn a_hangup_stops_an_adapter_unless_it_runs_under_nohup() {
+    let net = start_net();
+    let usual = net.folder.command("adapter --member 0 --dir a --listen 127.0.0.1:0");
+    for (handling, goes_on) in [("--ignore-signal=HUP", true), ("--default-signal=HUP", false)] {
+        let mut command = Command::new("env");
+        command.arg(handling).arg(usual.get_program()).args(usual.get_args());
+        command.current_dir(net.folder.path("")).env("SWITCHYARD_NET", ".");
+        let mut adapter = Adapter::start(command);
+        signal(&adapter.process, Signal::HUP);
+        if goes_on {
+            // One that stops still answers the request that it has.
+            for key in ["first", "second"] {
+                adapter.pay(key, &order(0, 1, "0.01")).json(200);
+            }
+        } else {
+            assert!(eventually(|| adapter.process.try_wait().unwrap()).success());
+        }
+    }
+}

@@ -105,7 +105,7 @@ fn running_adapters_pay_a_new_bank_and_follow_its_sign_off_and_its_restriction()
     expect(&send(&a, &pacs_028(&[&original(&uetr(1))])), "<TxSts>ACSC<");
     expect(&send(&a, &pacs_009(A, B, &uetr(6))), "undelivered");
     folder.run(&format!("institution post {B} --adapter-certificates b/tls.pem")).done();
-    await_letter(&b, &mut "0".into(), "000000000006");
+    await_inbox_message(&b, &mut "0".into(), "000000000006");
     folder.run("audit").done();
 }
 
@@ -135,7 +135,7 @@ fn two_adapters_pay_one_id_once_from_an_old_and_a_new_account_and_under_a_new_bi
         [1, 9, 2].map(|account| balance(folder, account)),
         [OPENING - 500, OPENING - 500, OPENING + 1100]
     );
-    await_letter(&b, &mut "0".into(), "two");
+    await_inbox_message(&b, &mut "0".into(), "two");
     let refused = folder.run("fence raise 17");
     assert!(refused.exit == 1 && refused.json.to_string().contains("not_held"), "{refused:?}");
 }

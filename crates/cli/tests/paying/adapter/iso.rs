@@ -60,12 +60,12 @@ impl<'a> Banks<'a> {
         self.adapters[usize::from(member)] = Some(Self::adapter(self.folder, self.port, member));
     }
 
-    /// Returns the letter that the payee has read, and both banks' reports.
+    /// Returns the inbox message that the payee has read, and both banks' reports.
     fn pay(&self, payment: &str, answer: &str) -> [String; 3] {
         let cursor = inbox_end(&self.b);
         scope(|scope| {
             let paying = scope.spawn(|| send(&self.a, payment));
-            [next_letter(&self.b, &cursor), send(&self.b, answer), paying.join().unwrap()]
+            [next_inbox_message(&self.b, &cursor), send(&self.b, answer), paying.join().unwrap()]
         })
     }
 }
@@ -74,7 +74,7 @@ fn inbox_end(bank: &Http) -> String {
     bank.get("/v1/iso20022/inbox").json(200)["cursor"].as_str().unwrap().into()
 }
 
-fn next_letter(bank: &Http, cursor: &str) -> String {
+fn next_inbox_message(bank: &Http, cursor: &str) -> String {
     let page = bank.get(&format!("/v1/iso20022/inbox?after={cursor}&wait=60")).json(200);
     assert_eq!(page["letters"].as_array().unwrap().len(), 1);
     page["letters"][0]["message"].as_str().unwrap().into()
@@ -180,7 +180,7 @@ fn a_delivered_message_outlasts_the_loss_of_the_database() {
     rename("1/data", "1/first");
     banks.restart(1);
     banks.restart(0);
-    expect(&next_letter(&banks.b, "0"), "FUNDING-1");
+    expect(&next_inbox_message(&banks.b, "0"), "FUNDING-1");
 
     // The first comes back, as a backup would. It gets only the message that has gone to the standby.
     deliver(&banks.a, &message("009", 2).replace("FUNDING-1", "SECOND"));
@@ -189,20 +189,23 @@ fn a_delivered_message_outlasts_the_loss_of_the_database() {
     banks.lose(1);
     rename("1/first", "1/data");
     banks.restart(1);
-    expect(&next_letter(&banks.b, &first_cursor), "SECOND");
-    // The standby's cursor does not show that the bank has read the first adapter's letter.
-    let letters =
+    expect(&next_inbox_message(&banks.b, &first_cursor), "SECOND");
+    // The standby's cursor does not show that the bank has read the first adapter's inbox message.
+    let inbox_messages =
         |cursor| banks.b.get(&format!("/v1/iso20022/inbox?after={cursor}")).json(200)["letters"].take();
-    assert_eq!((letters(&*cursor), letters("0").as_array().unwrap().len()), (letters("0"), 2));
+    assert_eq!(
+        (inbox_messages(&*cursor), inbox_messages("0").as_array().unwrap().len()),
+        (inbox_messages("0"), 2)
+    );
 
     // The sender has lost its copy of the first return, which does not hold up the second. A repeat brings that one too.
     deliver(&banks.b, &return_of(2).replace("R-1", "R-2"));
     banks.lose(0);
     banks.restart(0);
-    expect(&next_letter(&banks.a, "0"), "<RtrId>R-2<");
+    expect(&next_inbox_message(&banks.a, "0"), "<RtrId>R-2<");
     let cursor = inbox_end(&banks.a);
     deliver(&banks.b, &return_of(1));
-    expect(&next_letter(&banks.a, &cursor), "<RtrId>R-1<");
+    expect(&next_inbox_message(&banks.a, &cursor), "<RtrId>R-1<");
     assert_eq!(balance(&net.folder, 1), OPENING);
 }
 
@@ -219,17 +222,17 @@ fn a_message_that_the_payers_standby_lacks_comes_once_its_first_adapter_is_back(
     // The payee asks for both at once, and the standby has only the second.
     banks.lose(1);
     banks.restart(1);
-    expect(&next_letter(&banks.b, "0"), "SECOND");
+    expect(&next_inbox_message(&banks.b, "0"), "SECOND");
     let cursor = inbox_end(&banks.b);
     banks.lose(0);
     rename("0/first", "0/data");
     banks.restart(0);
-    expect(&next_letter(&banks.b, &cursor), "FUNDING-1");
+    expect(&next_inbox_message(&banks.b, &cursor), "FUNDING-1");
 }
 
 fn it_is_accepted_once(banks: &Banks) {
-    let [letter, payee, payer] = banks.pay(&message("008", 1), &message("002", 1));
-    expect(&letter, "<Nm>Bäckerei &amp; Café</Nm>");
+    let [inbox_message, payee, payer] = banks.pay(&message("008", 1), &message("002", 1));
+    expect(&inbox_message, "<Nm>Bäckerei &amp; Café</Nm>");
     expect(&payee, "<TxSts>ACSC</TxSts><OrgnlTxRef>");
     expect(&payer, SETTLED);
     expect(&send(&banks.a, &message("008", 1)), REPEATED);
@@ -329,7 +332,7 @@ fn it_is_returned_once(Banks { a, b, .. }: &Banks) {
     expect(&send(b, &message("004", 1)), SETTLED);
     expect(&send(b, &message("004", 1)), REPEATED);
     expect(&send(b, &message("004", 1).replace("R-1", "R-2")), &rejected("AM09"));
-    expect(&next_letter(a, "0"), "<RtrRsnInf><Rsn><Cd>FOCR<");
+    expect(&next_inbox_message(a, "0"), "<RtrRsnInf><Rsn><Cd>FOCR<");
     let about =
         "<OrgnlGrpInf><OrgnlMsgId>M-4</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf>";
     let enquiry =
@@ -363,9 +366,9 @@ fn each_payment_of_a_message_has_its_own_status_and_reader(Banks { a, b, .. }: &
     let (cursor, report) = (inbox_end(b), send(a, &three));
     expect(&report, "<GrpSts>PART<");
     assert_eq!(report.matches(SETTLED).count(), 2);
-    let letter = next_letter(b, &cursor);
-    expect(&letter, "<NbOfTxs>1</NbOfTxs><SttlmInf>");
-    assert!(!letter.contains("CCCC"));
+    let inbox_message = next_inbox_message(b, &cursor);
+    expect(&inbox_message, "<NbOfTxs>1</NbOfTxs><SttlmInf>");
+    assert!(!inbox_message.contains("CCCC"));
     let with_twins = send(a, &three.replace("005<", "004<"));
     [REPEATED, &rejected("AM05")].iter().for_each(|status| expect(&with_twins, status));
 }
@@ -383,7 +386,7 @@ fn it_outlasts_the_loss_of_either_database(banks: &mut Banks) {
         let paying = scope.spawn(|| send(&a, &message("008", 7)));
         expect(&send(&a, &message("028", 7)), "<TxSts>PDNG<");
         banks.restart(1);
-        next_letter(&banks.b, &cursor);
+        next_inbox_message(&banks.b, &cursor);
         banks.lose(1);
         banks.restart(1);
         expect(&send(&banks.b, &message("002", 7)), "<TxSts>ACSC<");

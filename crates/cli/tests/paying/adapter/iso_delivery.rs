@@ -66,12 +66,12 @@ fn messages_follow_a_change_to_a_standby_and_no_cursor_skips_one() {
     let (standby, cursor) = (start(1, "standby"), &mut "0".to_string());
     await_status(&first, 503);
     deliver(&a, &pacs_009(A, B, &uetr(3)));
-    await_letter(&standby, cursor, &uetr(3));
+    await_inbox_message(&standby, cursor, &uetr(3));
     first.get("/v1/iso20022/inbox?after=now").fails(503, "superseded");
 
     // Only the first adapter has the second message, which has come before all that the bank has read.
     drop((first, standby));
-    await_letter(&start(1, "first"), cursor, &uetr(2));
+    await_inbox_message(&start(1, "first"), cursor, &uetr(2));
 }
 
 #[test]
@@ -85,9 +85,9 @@ fn a_new_banks_messages_come_once_the_payee_has_the_new_directory() {
     banks.forget();
     banks.directory = banks.entry(A, 0) + &banks.entry(B, 1);
     let cursor = &mut "0".to_string();
-    await_letter(&banks.start(&net.folder, 1, "b"), cursor, &uetr(2));
+    await_inbox_message(&banks.start(&net.folder, 1, "b"), cursor, &uetr(2));
     banks.directory = new;
-    await_letter(&banks.start(&net.folder, 1, "b"), cursor, &uetr(1));
+    await_inbox_message(&banks.start(&net.folder, 1, "b"), cursor, &uetr(1));
 }
 
 #[test]
@@ -99,10 +99,11 @@ fn a_message_comes_after_the_validators_have_pruned_its_block() {
     };
     let (a, b) = (start(&calendar, 0, "a"), start(&calendar, 1, "b"));
     deliver(&a, &pacs_009(A, B, &uetr(1)).replace("EUR", "XXX"));
-    let letter = await_letter(&b, &mut "0".into(), &uetr(1));
+    let inbox_message = await_inbox_message(&b, &mut "0".into(), &uetr(1));
     calendar.write_file("others.csv", (0..260_000).map(|_| (2, 3, 1)));
     for round in 0.. {
-        let read = |validator| calendar.run(&format!("block {} --validator {validator}", letter["height"]));
+        let read =
+            |validator| calendar.run(&format!("block {} --validator {validator}", inbox_message["height"]));
         if (0..4).all(|validator| read(validator).json["error"] == "pruned") {
             break;
         }
@@ -115,11 +116,11 @@ fn a_message_comes_after_the_validators_have_pruned_its_block() {
     for file in ["inbox.db", "inbox.db-wal"] {
         std::fs::remove_file(calendar.net.folder.path(format!("b/data/{file}"))).unwrap();
     }
-    assert_eq!(await_letter(&start(&calendar, 1, "b"), &mut "0".into(), &uetr(1)), letter);
+    assert_eq!(await_inbox_message(&start(&calendar, 1, "b"), &mut "0".into(), &uetr(1)), inbox_message);
 }
 
 #[test]
-fn fast_clocks_delete_neither_a_letter_nor_its_copy() {
+fn fast_clocks_delete_neither_an_inbox_message_nor_its_copy() {
     let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
     banks.directory = banks.directory.replace("EUR", "XXX");
     let dated = |id, day| {
@@ -154,7 +155,7 @@ fn the_payee_gets_every_part_of_a_message_and_its_statement_has_the_true_ids() {
     let message = pacs_009(A, B, &ids).replace("</CdtTrfTxInf>", &end);
     expect(&send(&a, &message.replace("b>", "xml:b>")), &rejected("FF01"));
     deliver(&a, &element("Envelope", &(header.clone() + &message)));
-    assert_eq!(await_letter(&b, &mut "0".into(), &end)["header"], header);
+    assert_eq!(await_inbox_message(&b, &mut "0".into(), &end)["header"], header);
     for (bank, account) in [(&a, 0), (&b, 1)] {
         for report in ["statement?since=2020-01-01", "notifications"] {
             expect(
@@ -184,7 +185,7 @@ fn a_missing_message_is_listed_and_comes_even_if_its_payer_is_away_for_a_week() 
     };
     assert!((0..1200).any(is_listed));
     let _a = start(&calendar, 0, "a");
-    await_letter(&b, &mut "0".into(), &uetr(1));
+    await_inbox_message(&b, &mut "0".into(), &uetr(1));
     assert_eq!(missing(), 0);
 }
 
@@ -195,7 +196,7 @@ fn a_message_comes_after_both_banks_have_got_other_accounts() {
     expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
     banks.directory = banks.directory.replace("EUR = 0", "EUR = 8").replace("EUR = 1", "EUR = 9");
     let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-    await_letter(&b, &mut "0".into(), &uetr(1));
+    await_inbox_message(&b, &mut "0".into(), &uetr(1));
     expect(&send(&a, &pacs_009(A, B, &uetr(1))), "This repeats");
     expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, B)])), PAID);
 }
@@ -287,7 +288,7 @@ fn a_message_comes_after_its_payer_has_got_another_bic_and_another_account() {
     banks.rename(A, "DDDDDEFF");
     banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
     let [_a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-    await_letter(&b, &mut "0".into(), &uetr(1));
+    await_inbox_message(&b, &mut "0".into(), &uetr(1));
 }
 
 #[test]

@@ -15,7 +15,7 @@ fn a_message_comes_from_an_account_that_its_payee_has_never_listed() {
     expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
     banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
     let [_a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-    await_letter(&b, &mut "0".into(), &uetr(1));
+    await_inbox_message(&b, &mut "0".into(), &uetr(1));
     expect(&send(&b, &pacs_028(&[&original(&uetr(1)), &agents(A, B)])), PAID);
 }
 
@@ -98,6 +98,21 @@ fn an_amended_message_pays_nothing_although_no_adapter_has_had_the_former_bic() 
     assert!(gain_after_a_new_bic("6.00", "new") <= 500, "the amended message has paid again");
 }
 
+/// The directory falsely claims its `full_history`, and an empty folder has no earlier one to show that.
+#[test]
+#[should_panic(expected = "the message has paid again")]
+fn limit_an_adapter_with_an_empty_folder_believes_a_directory_that_leaves_out_a_former_bic() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let message = by_clearing_id(&pacs_009("0210", B, &element("TxId", "1")), "0210");
+    banks.directory = banks.entry(B, 1) + &banks.entry(A, 0) + "clearing_ids = ['0210']";
+    let _payee = banks.start(&net.folder, 1, "b");
+    expect(&send(&banks.start(&net.folder, 0, "a"), &message), "ACSC");
+    banks.rename(A, "DDDDDEFF");
+    banks.forget();
+    send(&banks.start(&net.folder, 0, "empty"), &message);
+    assert_eq!(balance(&net.folder, 1) - OPENING, 500, "the message has paid again");
+}
+
 #[test]
 fn a_message_comes_to_an_account_that_its_payee_has_never_listed() {
     deliver_to_a_payee_after(|banks| banks.directory = banks.directory.replace("EUR = 1", "EUR = 9"));
@@ -127,7 +142,7 @@ fn without_any_copy(test: impl FnOnce(&super::service::Http)) {
 fn a_message_that_both_adapters_have_lost_is_listed_until_its_bank_sends_it_again() {
     without_any_copy(|standby| {
         expect(&send(standby, &pacs_009(A, A, &element("TxId", "1"))), "This repeats");
-        await_letter(standby, &mut "0".into(), &element("TxId", "1"));
+        await_inbox_message(standby, &mut "0".into(), &element("TxId", "1"));
         assert!(missing(standby).is_empty());
     });
 }
@@ -147,7 +162,7 @@ fn a_message_comes_after_its_payer_has_got_another_bic_account_and_address() {
     banks.directory = moved.entry_with("DDDDDEFF", 8) + &banks.entry(B, 1);
     moved.directory = banks.stated();
     let (_a, b) = (moved.start(&net.folder, 0, "a"), banks.start(&net.folder, 1, "b"));
-    await_letter(&b, &mut "0".into(), &uetr(1));
+    await_inbox_message(&b, &mut "0".into(), &uetr(1));
 }
 
 #[test]
@@ -164,7 +179,7 @@ fn a_message_comes_after_its_banks_have_given_up_their_clearing_ids() {
     let reply = send(&a, &message);
     expect(&reply, "This repeats");
     assert!(!reply.contains("undelivered"), "the payee refuses the message");
-    await_letter(&b, &mut "0".into(), "0210");
+    await_inbox_message(&b, &mut "0".into(), "0210");
 }
 
 fn missing(bank: &super::service::Http) -> Vec<serde_json::Value> {
@@ -193,12 +208,12 @@ fn a_message_from_a_member_without_a_listed_bank_is_missing() {
 }
 
 #[test]
-fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing() {
+fn a_message_that_is_older_than_the_inbox_keeps_its_messages_is_missing() {
     expect_an_old_message_to_be_missing(false);
 }
 
 #[test]
-fn a_message_that_is_older_than_the_inbox_keeps_its_letters_is_missing_under_a_new_directory() {
+fn a_message_that_is_older_than_the_inbox_keeps_its_messages_is_missing_under_a_new_directory() {
     expect_an_old_message_to_be_missing(true);
 }
 
@@ -225,7 +240,7 @@ fn expect_an_old_message_to_be_missing(has_new_directory: bool) {
     let mut standby = start(&banks, &calendar, "standby");
     assert_eq!(missing(&standby).len(), 1);
     pay(&standby, 2);
-    await_letter(&standby, &mut "0".into(), &uetr(2));
+    await_inbox_message(&standby, &mut "0".into(), &uetr(2));
     if has_new_directory {
         // The comparison has passed the older message once it lists this one.
         pay(&start(&banks, &calendar, "first"), 3);

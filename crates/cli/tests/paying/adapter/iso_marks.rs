@@ -50,7 +50,7 @@ impl Payer {
             .with("content-type", "application/octet-stream")
             .call("POST", "/v1/peer/redeliveries", &body)
             .ok();
-        await_letter(payee, &mut "0".into(), "TxId");
+        await_inbox_message(payee, &mut "0".into(), "TxId");
     }
 
     /// For release 0.7.0, it makes the submission with which that pays A's `message` to A or B.
@@ -213,7 +213,7 @@ fn the_copy_of_a_try_that_has_not_paid_rejects_no_message_that_has() {
     }
 }
 
-fn expect_the_letter_that_has_paid(payer: Payer) {
+fn expect_the_inbox_message_that_has_paid(payer: Payer) {
     let (net, banks, paid) = (payer.net(), Banks::new(), dated(A, "2025-01-07"));
     try_in_vain(&banks, &net.folder, &dated(A, "2025-01-06"));
     payer.prepare(&net.folder, &paid);
@@ -230,10 +230,10 @@ fn expect_the_letter_that_has_paid(payer: Payer) {
     peer.call("POST", "/v1/peer/reminders", &hex::decode(tag.replace('-', "")).unwrap()).ok();
     assert!(
         !inbox(&first, "after=0").to_string().contains("2025-01-06"),
-        "the letter has the unpaid try's date"
+        "the inbox message has the unpaid try's date"
     );
     if payer == Payer::Release070 {
-        // Only the standby's letter has shown which of the two has paid.
+        // Only the standby's message has shown which of the two has paid.
         return [paid, dated(A, "2025-01-06")].iter().for_each(|one| expect(&send(&first, one), PENDING));
     }
     pay_and_deliver(&first, &paid);
@@ -241,17 +241,17 @@ fn expect_the_letter_that_has_paid(payer: Payer) {
     for file in ["inbox.db", "inbox.db-wal"] {
         std::fs::remove_file(net.folder.path(format!("first/data/{file}"))).unwrap();
     }
-    await_letter(&banks.start(&net.folder, 0, "first"), &mut "0".into(), "2025-01-07");
+    await_inbox_message(&banks.start(&net.folder, 0, "first"), &mut "0".into(), "2025-01-07");
 }
 
 #[test]
 fn a_reminder_brings_only_the_try_that_has_paid() {
-    Payer::MARKING.into_iter().for_each(expect_the_letter_that_has_paid);
+    Payer::MARKING.into_iter().for_each(expect_the_inbox_message_that_has_paid);
 }
 
 #[test]
 fn a_reminder_brings_only_the_try_that_0_7_0_has_paid() {
-    expect_the_letter_that_has_paid(Payer::Release070);
+    expect_the_inbox_message_that_has_paid(Payer::Release070);
 }
 
 fn amend_after_the_old_account_has_gone_to_a_customer(payer: Payer) {
@@ -299,7 +299,7 @@ fn a_reminder_brings_a_repeat_that_has_the_uetr_and_another_date() {
     for file in ["inbox.db", "inbox.db-wal"] {
         std::fs::remove_file(net.folder.path(format!("standby/data/{file}"))).unwrap();
     }
-    await_letter(&banks.start(&net.folder, 0, "standby"), &mut "0".into(), &uetr(1));
+    await_inbox_message(&banks.start(&net.folder, 0, "standby"), &mut "0".into(), &uetr(1));
 }
 
 #[test]
@@ -319,8 +319,12 @@ fn a_message_of_0_7_0_from_an_account_that_its_payee_has_never_listed_is_missing
 }
 
 /// B accepts two instant payments, of which the first has no UETR. Its adapter then lacks their holds, and their
-/// letters too unless it `has_letters`. `between` runs before the accepts. Gives B's camt.054 and camt.053.
-fn entries_without_holds(mut net: Net, has_letters: bool, between: impl FnOnce(&mut Net)) -> [String; 2] {
+/// inbox messages too unless it `has_inbox_messages`. `between` runs before the accepts. Gives B's camt.054 and camt.053.
+fn entries_without_holds(
+    mut net: Net,
+    has_inbox_messages: bool,
+    between: impl FnOnce(&mut Net),
+) -> [String; 2] {
     let (mut banks, folder, all) = (Banks::new(), &net.folder, [element("TxId", "1"), uetr(1)]);
     banks.directory = banks.directory.replace("EUR", "XXX");
     let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(folder, member, dir));
@@ -338,7 +342,7 @@ fn entries_without_holds(mut net: Net, has_letters: bool, between: impl FnOnce(&
     let early = format!("DELETE FROM lines WHERE place < {last} << 16");
     let early = format!("CREATE TRIGGER early AFTER UPDATE ON span BEGIN {early}; END");
     super::service::edit_database(&folder.path("b/data/index.db"), &early);
-    for file in ["inbox.db", "inbox.db-wal"].iter().filter(|_| !has_letters) {
+    for file in ["inbox.db", "inbox.db-wal"].iter().filter(|_| !has_inbox_messages) {
         std::fs::remove_file(folder.path(format!("b/data/{file}"))).unwrap();
     }
     let b = banks.start(folder, 1, "b");
@@ -361,10 +365,10 @@ fn an_entry_has_only_its_true_uetr_although_its_hold_is_pruned() {
     entries_without_holds(net, true, prune_once).iter().for_each(|its| expect(its, &uetr(1)));
 }
 
-/// A known issue: neither the hold's line nor its letter is left to show that the tag is a UETR.
+/// A known issue: neither the hold's line nor its inbox message is left to show that the tag is a UETR.
 #[test]
 #[should_panic(expected = "the entry lacks its UETR")]
-fn an_entry_has_only_its_true_uetr_although_its_hold_is_pruned_and_its_letter_is_lost() {
+fn an_entry_has_only_its_true_uetr_although_its_hold_is_pruned_and_its_inbox_message_is_lost() {
     let entries = entries_without_holds(pruning_net(FormatVersion::NEWEST), false, prune_once);
     assert!(entries.iter().all(|its| its.contains(&uetr(1))), "the entry lacks its UETR");
 }

@@ -133,7 +133,7 @@ fn a_payee_cannot_relabel_its_payers_debit() {
     let [a, b] = [0, 1].map(|member| banks.start(&net.folder, member, &member.to_string()));
     let ids = element("EndToEndId", "ORDER-1") + &uetr(1);
     let paying = hold(&a, &b, pacs_008(A, B, &ids));
-    let hold = await_letter(&b, &mut "0".into(), &ids)["hold"].as_str().unwrap().parse().unwrap();
+    let hold = await_inbox_message(&b, &mut "0".into(), &ids)["hold"].as_str().unwrap().parse().unwrap();
     let mut forged = Line::from(Transfer {
         from: AccountId(0),
         to: AccountId(1),

@@ -33,11 +33,11 @@ fn recall(number: u32) -> String {
 fn read(bank: &Http, cursor: &str) -> Option<(Vec<u32>, String)> {
     let page: Value =
         serde_json::from_str(&bank.get(&format!("/v1/iso20022/inbox?after={cursor}")).body).ok()?;
-    let number = |letter: &Value| letter["tag"].as_str().unwrap()[24..].parse::<u32>().unwrap();
+    let number = |inbox_message: &Value| inbox_message["tag"].as_str().unwrap()[24..].parse::<u32>().unwrap();
     Some((page["letters"].as_array()?.iter().map(number).collect(), page["cursor"].as_str()?.into()))
 }
 
-fn await_letters(bank: &Http, numbers: &[u32]) -> String {
+fn await_inbox_messages(bank: &Http, numbers: &[u32]) -> String {
     eventually(|| read(bank, "0").filter(|(all, _)| all == numbers)).1
 }
 
@@ -53,17 +53,17 @@ fn a_standby_has_the_inbox_the_outbox_and_the_recalls_although_nobody_else_does(
     expect(&send(&a, &recall(1)), "<StsCd>COMP<");
     eventually(|| second.get("/v1/iso20022/notices").body.contains("signed_by").then_some(()));
     pay(&a, [A, B], 3);
-    await_letters(&second, &[1, 3]);
+    await_inbox_messages(&second, &[1, 3]);
 
     drop((a, b));
     take_over(&banks, 1, &second);
     assert_eq!(read(&second, &cursor).unwrap().0, [3], "the first adapter's cursor is no good");
-    await_letters(&banks.start(folder, 0, "empty"), &[2]);
+    await_inbox_messages(&banks.start(folder, 0, "empty"), &[2]);
     let stranger = second.with("content-type", "application/octet-stream");
     stranger.call("POST", "/v1/peer/mirror", &[0; 100]).unwrap().fails(403, "forbidden");
 }
 
-/// The payer is down, so only the first adapter has the last letter.
+/// The payer is down, so only the first adapter has the last inbox message.
 #[test]
 fn an_adapter_that_comes_back_as_the_standby_hands_over_what_its_successor_lacks() {
     let (net, banks) = (start_net(), Banks::new());
@@ -71,7 +71,7 @@ fn an_adapter_that_comes_back_as_the_standby_hands_over_what_its_successor_lacks
     let (a, b, second) =
         (banks.start(folder, 0, "a"), banks.start(folder, 1, "b"), stand_by(&banks, folder, 1, "2"));
     pay(&a, [A, B], 1);
-    await_letters(&second, &[1]);
+    await_inbox_messages(&second, &[1]);
     drop(second);
     pay(&a, [A, B], 2);
     pay(&b, [B, A], 4);
@@ -79,10 +79,10 @@ fn an_adapter_that_comes_back_as_the_standby_hands_over_what_its_successor_lacks
 
     let (second, c) = (banks.start(folder, 1, "2"), banks.start(folder, 2, "c"));
     pay(&c, [C, B], 3);
-    let cursor = await_letters(&second, &[1, 3]);
+    let cursor = await_inbox_messages(&second, &[1, 3]);
     let first = stand_by(&banks, folder, 1, "b");
-    assert_eq!(await_letters(&first, &[1, 3, 2]), await_letters(&second, &[1, 3, 2]));
-    await_letters(&banks.start(folder, 0, "empty"), &[4]);
+    assert_eq!(await_inbox_messages(&first, &[1, 3, 2]), await_inbox_messages(&second, &[1, 3, 2]));
+    await_inbox_messages(&banks.start(folder, 0, "empty"), &[4]);
 
     take_over(&banks, 1, &first);
     assert_eq!(read(&first, &cursor).unwrap().0, [2]);

@@ -50,7 +50,7 @@ fn no_salt_makes_a_settled_payment_look_rejected() {
         // Only the first adapter's copy is left to bring a message to this one.
         let (a, b) =
             (start_with(&banks, &net.folder, "a", "third.key"), banks.start(&net.folder, 1, "new-b"));
-        await_letter(&b, &mut "0".into(), &uetr(1));
+        await_inbox_message(&b, &mut "0".into(), &uetr(1));
         drop(a);
 
         let standby = start_with(&banks, &net.folder, "standby", "fourth.key");

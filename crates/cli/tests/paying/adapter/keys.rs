@@ -194,7 +194,7 @@ fn an_old_uetr_pays_nothing_more_but_an_old_transaction_id_can_be_used_again() {
 
     let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
     banks.directory = banks.directory.replace("EUR", "XXX");
-    for (dir, letters) in [("lost", 2), ("new", 1)] {
+    for (dir, inbox_messages) in [("lost", 2), ("new", 1)] {
         for _ in 0..2 {
             calendar.pass(40 * DAY);
             calendar.run("transfer --from 8 --to 9 --amount 1").done();
@@ -212,8 +212,10 @@ fn an_old_uetr_pays_nothing_more_but_an_old_transaction_id_can_be_used_again() {
         }
         let enquired = send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, B)]));
         assert!(!enquired.contains("NOOR"), "{enquired}");
-        eventually(|| (inbox(&b, "after=0")["letters"].as_array().unwrap().len() >= letters).then_some(()));
-        assert_eq!(inbox(&b, "after=0")["letters"].as_array().unwrap().len(), letters);
+        eventually(|| {
+            (inbox(&b, "after=0")["letters"].as_array().unwrap().len() >= inbox_messages).then_some(())
+        });
+        assert_eq!(inbox(&b, "after=0")["letters"].as_array().unwrap().len(), inbox_messages);
     }
     assert_eq!(calendar.balance(1), OPENING + 3 * 5);
 }

@@ -96,6 +96,24 @@ fn a_new_index_pays_no_old_key_again_whose_block_only_a_stopped_validator_has() 
     assert_eq!(calendar.balance(3), OPENING + 2);
 }
 
+/// The triggers keep the reading from ending, as a long chain would.
+#[test]
+fn a_key_of_an_accepted_gap_pays_nothing_while_a_source_gives_its_blocks_after_all() {
+    let mut calendar = after_pruning(&rent(), 3);
+    for _ in 0..2 {
+        calendar.pass(40 * DAY);
+        calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    }
+    repeat_at_a_new_index(&calendar).accept_gaps();
+    super::upgrade::ignore(&calendar.net.folder.path("new/data/index.db"), &["retired_spans", "retired"]);
+    calendar.start_one(ValidatorId(3));
+    calendar.await_answer("block 1 --validator 3", |ran| ran.exit == 0);
+    let adapter = start(&calendar, "--dir new --timeout 3");
+    eventually(|| (adapter.get("/v1/feed?after=now").status == 200).then_some(()));
+    let status = adapter.pay("old", &rent()).status;
+    assert_eq!((status, calendar.balance(3) - OPENING), (504, 1), "the key has paid twice");
+}
+
 /// Both a new index and an old backup then lack blocks of today.
 #[test]
 fn on_a_network_that_prunes_at_once_an_adapter_goes_on_with_the_archive_or_five_days_after_one_command() {

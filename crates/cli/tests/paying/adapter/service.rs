@@ -155,8 +155,8 @@ impl Http {
         assert!((0..2000).any(is_ready), "after `{command}`: {}", self.get("/v1/status").body);
     }
 
-    /// For an adapter that has just started, on a chain that may have had a loss.
-    pub fn accept_any_loss(&self) {
+    /// For an adapter that has just started, on a chain that may have had a rollback.
+    pub fn accept_any_rollback(&self) {
         for _ in 0..5000 {
             match self.get("/v1/status") {
                 status if status.body.contains("-undone-") => return self.accept_gaps(),
@@ -166,7 +166,7 @@ impl Http {
         }
     }
 
-    /// None if it does not come. An adapter may take a moment to hear of a loss, and is ready until then.
+    /// None if it does not come. An adapter may take a moment to hear of a rollback, and is ready until then.
     fn await_verdict(&self) -> Option<String> {
         let began = std::time::Instant::now();
         while began.elapsed() < Duration::from_secs(100) {

@@ -1,6 +1,9 @@
 //! What `/v1/status` says while the adapter's payments could not settle.
 
-use switchyard_types::ValidatorId;
+use std::time::Duration;
+
+use switchyard_client::{Client, Error, Network, Options};
+use switchyard_types::{AccountId, Action, TestKey, Transfer, ValidatorId};
 
 use super::json::order;
 use super::service::Adapter;
@@ -23,11 +26,17 @@ fn stall() -> (Calendar, Adapter) {
     (calendar, adapter)
 }
 
-/// A payer sends nothing once validators have told it that their clocks are days from its own.
-#[track_caller]
-fn assert_has_stalled(ran: &crate::fixture::Ran) {
-    let is_unsent = ran.json["error"] == "unavailable" && ran.json.to_string().contains("clock");
-    assert!(ran.json["error"] == "unknown" || is_unsent, "{ran:?}");
+/// It is only offered, since a payer would send nothing once validators had told it that their clocks are days from its own.
+fn assert_a_payment_waits(calendar: &Calendar) {
+    let network = Network::load(&calendar.net.folder.path("")).unwrap();
+    let key = network.genesis.test.unwrap().key(TestKey::Account(AccountId(8)));
+    let transfer = Transfer { from: AccountId(8), to: AccountId(9), amount: 1, reference: String::new() };
+    let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(network, Options::default()).unwrap().with_timeout(Duration::from_secs(3));
+        client.offer(&client.sign(&key, None, Action::Transfers(vec![transfer])), ValidatorId(0)).await
+    });
+    let has_waited = |detail: &str| detail.contains("has not answered");
+    assert!(matches!(&answer, Err(Error::Unknown { detail, .. }) if has_waited(detail)), "{answer:?}");
 }
 
 #[test]
@@ -35,8 +44,7 @@ fn an_adapter_is_not_ready_while_anybodys_payment_waits_on_a_stalled_network() {
     let (mut calendar, adapter) = stall();
     let status = || adapter.get("/v1/status");
     eventually(|| {
-        let stalled = calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3");
-        assert_has_stalled(&stalled);
+        assert_a_payment_waits(&calendar);
         status().body.contains("commits nothing").then_some(())
     });
     calendar.net.processes.kill_all();
@@ -50,12 +58,11 @@ fn an_adapter_is_not_ready_on_a_network_that_proves_its_latest_block_but_commits
     let (calendar, adapter) = stall();
     let began = std::time::Instant::now();
     let is_ready = |_| {
-        std::thread::sleep(std::time::Duration::from_millis(100));
+        std::thread::sleep(Duration::from_millis(100));
         adapter.get("/v1/status").status == 200
     };
     let has_been_ready = (0..600).take_while(|_| began.elapsed().as_secs() < 60).any(is_ready);
-    let stalled = calendar.net.folder.run("transfer --from 8 --to 9 --amount 1 --timeout 3");
-    assert_has_stalled(&stalled);
+    assert_a_payment_waits(&calendar);
     assert!(!has_been_ready, "the adapter calls itself ready");
 }
 
@@ -103,6 +110,6 @@ fn questions_about_the_status_share_few_empty_blocks_and_an_adapter_makes_none_u
         net.folder.run(&format!("transfer --from 8 --to 9 --amount 1 --validator {validator}")).done();
     }
     let last = height();
-    std::thread::sleep(std::time::Duration::from_secs(7));
+    std::thread::sleep(Duration::from_secs(7));
     assert_eq!(height(), last);
 }

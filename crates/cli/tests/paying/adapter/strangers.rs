@@ -38,13 +38,17 @@ fn a_stranger_takes_bounded_memory_and_shuts_nobody_out() {
     };
     let (before, mut kept) = (peak_mb(), Vec::new());
     for (key, count, bytes) in [("second", 700, half_sent_body()), ("third", 150, unread_answers())] {
-        for _ in 0..count {
-            let mut stranger = TcpStream::connect(&adapter.address).unwrap();
-            stranger.set_write_timeout(Some(Duration::from_secs(10))).unwrap();
-            stranger.write_all(&bytes).ok();
-            kept.push(stranger);
-            adapter.call("GET", "/v1/accounts/0", b"").unwrap();
-        }
+        std::thread::scope(|scope| {
+            for _ in 0..count {
+                let mut stranger = TcpStream::connect(&adapter.address).unwrap();
+                stranger.set_write_timeout(Some(Duration::from_secs(10))).unwrap();
+                stranger.write_all(&bytes).ok();
+                kept.push(stranger);
+                // A load balancer is a stranger too. Its question waits for a block, while further strangers come.
+                scope.spawn(|| adapter.call("GET", "/v1/status", b"").unwrap());
+                adapter.call("GET", "/v1/accounts/0", b"").unwrap();
+            }
+        });
         adapter.pay(key, &order(0, 1, "0.01")).json(200);
         let peer = adapter.with("content-type", "application/octet-stream");
         peer.call("POST", "/v1/peer/deliveries", &[9; 150_000]).unwrap().fails(400, "malformed");

@@ -8,7 +8,7 @@ use super::service::{Adapter, edit_database};
 use crate::calendar::{Calendar, DAY, OPENING};
 
 /// Has the index ignore all that is written to these `tables`, which release 0.7.0 does not have.
-fn ignore(index: &std::path::Path, tables: &[&str]) {
+pub fn ignore(index: &std::path::Path, tables: &[&str]) {
     for table in tables {
         let ignore =
             format!("CREATE TRIGGER no_{table} BEFORE INSERT ON {table} BEGIN SELECT RAISE(IGNORE); END");

@@ -40,7 +40,7 @@ pub const FAULTS: [Fault; 11] = [
     GoBackToBackups,
 ];
 
-/// A key of the careless member, which holds unless a loss on version 3 gives its order's block up.
+/// A key of the careless member, which holds unless a rollback on version 3 gives its order's block up.
 pub struct NewKey {
     height: u64,
     file: String,
@@ -249,7 +249,7 @@ impl Run {
 
     /// Follows the runbook. Returns the height that is kept, and the file of the checkpoint, which clients now use.
     fn recover(&mut self) -> (u64, String) {
-        // Release 0.4.0 accepts a loss without being told to, and writes no checkpoint.
+        // Release 0.4.0 accepts a rollback without being told to, and writes no checkpoint.
         let help = self.calendar.command("recover propose --help").output().unwrap().stdout;
         let accept =
             if String::from_utf8_lossy(&help).contains("--accept-loss") { "--accept-loss" } else { "" };
@@ -281,7 +281,7 @@ impl Run {
         (height, checkpoint)
     }
 
-    /// A receipt that stands verifies from the genesis, and one that is undone fails under the recovery's checkpoint.
+    /// A canonical receipt verifies from the genesis, and one that is undone fails under the recovery's checkpoint.
     fn check_saved_receipts(&self, checkpoint: &str) {
         let folder = &self.calendar.net.folder;
         for job in self.model.jobs.iter().filter(|job| folder.path(&job.name).exists()) {

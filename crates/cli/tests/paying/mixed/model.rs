@@ -26,7 +26,7 @@ impl Place {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Line {
-    /// None until the line is known to be in the chain that stands.
+    /// None until the line is known to be in the canonical chain.
     pub place: Option<Place>,
     pub from: u32,
     pub to: u32,

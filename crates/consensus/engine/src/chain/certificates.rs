@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use switchyard_types::*;
+use switchyard_types::{Certificate, Claim, Sequence, Statement};
 
 use crate::budget::{RECENT_CERTIFICATES_MAX, WAITING_CERTIFICATES_MAX, WAYPOINTS_MAX};
 

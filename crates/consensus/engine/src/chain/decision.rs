@@ -4,7 +4,10 @@
 //! after sealing one it seals nothing else of the protocol's. So the decision's certificate and a rival's
 //! have no honest signer in common, unless that signer has lost its disk in between.
 
-use switchyard_types::*;
+use switchyard_types::{
+    Base, Claim, Decision, Frontier, Header, Objection, Progress, Proposal, Rollback, Round,
+    SEALED_LISTED_MAX, Sequence, Statement, Switch, Time, ValidatorSet, Verified,
+};
 
 use super::Chain;
 use crate::Turn;
@@ -91,9 +94,9 @@ impl Chain {
         let kept = self.headers_under(decision.base).take(SEALED_LISTED_MAX).chain([&self.tip]);
         let blocks = kept.map(|header| (header.height, header.hash())).collect();
         // Those that it does not cover were never executed.
-        let losses = Vec::new();
+        let rollbacks = Vec::new();
         let seal_left_out = (!is_kept).then_some(own.height);
-        Some((decision, Base { newest: (newest.height, newest.hash()), blocks, losses, seal_left_out }))
+        Some((decision, Base { newest: (newest.height, newest.hash()), blocks, rollbacks, seal_left_out }))
     }
 
     /// Says once why a decision cannot be judged, if it builds on this `smuggled` proposal.
@@ -102,12 +105,12 @@ impl Chain {
             && self.tree.child_of(smuggled.id()).is_some_and(|child| child.proposal.round.is_decided())
             && self.objected.replace(closing) != Some(closing)
         {
-            tracing::warn!(objection = %Objection::GreaterLoss, "refusing the members' decision");
+            tracing::warn!(objection = %Objection::GreaterRollback, "refusing the members' decision");
         }
     }
 
     /// Such a proposal ends the epoch, so no leader may slip one in. Only a decision or a certificate brings it. One liar's
-    /// word can put it under a decision's base, so its loss must take no more than the members have approved.
+    /// word can put it under a decision's base, so its rollback must take no more than the members have approved.
     pub(super) fn is_smuggled(&self, proposal: &Proposal) -> bool {
         let is_certified = self.tree.wants.get(&proposal.id()).is_some_and(|want| want.is_final());
         let decision = self.decision.as_ref();
@@ -115,11 +118,11 @@ impl Chain {
             decision.is_some_and(|(closing, its)| [*closing, its.base.proposal].contains(&proposal.id()));
         let has_decided_child =
             || self.tree.child_of(proposal.id()).is_some_and(|child| child.proposal.round.is_decided());
-        let is_approved = |loss: Loss| {
-            decision.is_some_and(|(closing, its)| *closing == proposal.id() || its.may_build_on(&loss))
+        let is_approved = |rollback: Rollback| {
+            decision.is_some_and(|(closing, its)| *closing == proposal.id() || its.may_build_on(&rollback))
         };
         proposal.round.is_decided()
             && !(is_certified
-                || (is_decided || has_decided_child()) && proposal.loss().is_none_or(is_approved))
+                || (is_decided || has_decided_child()) && proposal.rollback().is_none_or(is_approved))
     }
 }

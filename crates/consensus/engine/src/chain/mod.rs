@@ -11,7 +11,10 @@ mod tree_tests;
 
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Batch, BatchRef, Certificate, Claim, Commit, Decision, Digest, EpochChain, Execution, FaultModel, Header,
+    Proposal, ProposalId, Record, SEAL, Sequence, Statement, Step, Time, Tip, ValidatorSet, Verified,
+};
 
 use self::certificates::{Certificates, gives_up};
 pub use self::seals::Sealed;

@@ -1,6 +1,6 @@
 //! What this validator has sealed beyond the anchor, and what it may seal next.
 
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Height, ProposalId, Round, SEAL, Slot, Statement};
 
 use super::Chain;
 use super::tree::Tree;

@@ -6,7 +6,9 @@
 
 use std::collections::VecDeque;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Anchor, Certificate, Committee, Proposal, ProposalId, SEAL, Sequence, Statement, Verified,
+};
 
 /// As far as a laggard replays. From further behind it takes a snapshot.
 const IDS_MAX: usize = 10_000;

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Anchor, BatchRef, Certificate, Claim, Committee, Execution, FaultModel, Header, Proposal, ProposalId,
+    Sequence, Time, ValidatorSet, Verified, limits,
+};
 
 use super::trail::Trail;
 use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX, SEQUENCE_WINDOW};
@@ -15,6 +18,8 @@ use crate::{Map, Set};
 
 /// A laggard gathers no more final proposals than this at a time.
 const GATHERED_SEQUENCES_MAX: u64 = 2048;
+/// Nor more than these bytes. They stay from the request to the commit, which takes over half a second under a heavy load.
+const GATHERED_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX / 2;
 const WANTS_MAX: usize = 1024;
 /// Beyond this, ready proposals are shed. The rest of the room is then always free for those that progress needs.
 const READY_BYTES_MAX: usize = PROPOSALS_BYTES_MAX / 2;
@@ -239,7 +244,7 @@ impl Tree {
 
     /// Whether a laggard should commit some of what it has gathered before it asks for more.
     pub fn is_full(&self) -> bool {
-        self.pinned_bytes > PINNED_BYTES_MAX
+        self.pinned_bytes > GATHERED_BYTES_MAX
             || self.final_reach().0 - self.anchor.sequence.0 > GATHERED_SEQUENCES_MAX
     }
 

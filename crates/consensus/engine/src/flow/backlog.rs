@@ -1,4 +1,4 @@
-//! Whether work queues on this machine or on its line. Liars can make batches late, but cause such a queue only by real load.
+//! Whether work queues on this machine or on its uplink. Liars can make batches late, but cause such a queue only by real load.
 
 use super::*;
 use crate::Room;
@@ -31,13 +31,13 @@ fn time<T: Copy>(timed: &mut Option<(T, u32)>, is_waiting: impl Fn(T) -> bool, n
 impl Core {
     /// Notes which limits keep payments waiting. Call it every [`TICK`].
     pub(super) fn count_limits(&mut self) {
-        let (now, me, mempool, line) = (self.now, self.me(), &self.mempool, &self.peers.line);
+        let (now, me, mempool, uplink) = (self.now, self.me(), &self.mempool, &self.peers.uplink);
         let (room, narrowed) = (mempool.room(now), self.room());
         let is_pipeline_full = || mempool.fills_pipeline(self.chain.tree.pinned_bytes());
         let limits = [
             ("pool", mempool.pool.own_room_bytes() < 2 * Room::RESERVED_BYTES),
             ("window", room.window_bytes == 0),
-            ("line", narrowed.line_bytes == 0 || line.is_too_soon(now, &narrowed)),
+            ("line", narrowed.uplink_bytes == 0 || uplink.is_too_soon(now, &narrowed)),
             ("ration", mempool.is_rationed(now, me)),
             ("pipeline", self.leader == Some(me) && is_pipeline_full()),
         ];
@@ -59,10 +59,10 @@ impl Core {
         let last = newest.filter(|queued| is_unchecked(queued.id)).max_by_key(|queued| queued.turn);
         let is_check_late = time(&mut self.backlog.unchecked, is_unchecked, last.map(|queued| queued.id));
 
-        if is_ledger_late || is_check_late || self.peers.line.is_queueing() {
+        if is_ledger_late || is_check_late || self.peers.uplink.is_queueing() {
             self.backlog.last_seen = Some(self.now);
         }
-        let have_room = !is_ledger_late && !is_check_late && self.peers.line.is_clear();
+        let have_room = !is_ledger_late && !is_check_late && self.peers.uplink.is_clear();
         let (outlook, tree) = (self.outlook(), &self.chain.tree);
         let proposed = tree.ready().chain(tree.gathering()).flat_map(|node| &node.proposal.batches);
         self.mempool.review_head_start(&outlook, proposed.copied(), have_room);

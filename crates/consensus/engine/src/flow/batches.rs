@@ -5,9 +5,9 @@ use std::time::Duration;
 use super::*;
 use crate::mempool::checker::Rhythm;
 use crate::mempool::pool::Arrival;
-use crate::tuning::{LINK_SETTLED, PIECES_FIRST, SLOW_TRAILING, WITHHELD_SLACK};
+use crate::tuning::{LINK_SETTLED, SHARDS_FIRST, SLOW_TRAILING, WITHHELD_SLACK};
 use crate::waste::Waste;
-use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
+use crate::wire::{BatchNumber, DISPERSED_BYTES_MIN};
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
 pub(super) const BEHIND_BLOCKS: u64 = 200;
@@ -21,9 +21,9 @@ impl Core {
         self.blocks_behind() > BEHIND_BLOCKS
     }
 
-    /// About how long ago the others were where this validator is, if proposals have kept their pace.
+    /// About how long ago the others were where this validator is, if proposals have kept their interval.
     pub(super) fn lag(&self) -> Duration {
-        self.pace.proposal * self.blocks_behind().min(BEHIND_BLOCKS) as u32
+        self.intervals.proposal * self.blocks_behind().min(BEHIND_BLOCKS) as u32
     }
 
     /// The same with the queues on its links, which delay the news of the others' heights too. Pauses that all share
@@ -50,17 +50,17 @@ impl Core {
 
     pub fn intake(&self) -> Result<Room, DropReason> {
         self.may_submit()?;
-        if self.has_closed_its_door() || self.is_returning() {
+        if self.has_stopped_admitting() || self.is_returning() {
             return Err(DropReason::Behind);
         }
         Some(self.room())
-            .filter(|room| room.bytes > 0 && !self.peers.line.is_too_soon(self.now, room))
+            .filter(|room| room.bytes > 0 && !self.peers.uplink.is_too_soon(self.now, room))
             .ok_or(DropReason::Busy)
     }
 
     pub(super) fn room(&self) -> Room {
         let waiting_bytes = self.is_carrying().then(|| self.mempool.pool.own_loose_bytes());
-        self.peers.line.narrow(self.now, self.mempool.room(self.now), self.copies(), waiting_bytes)
+        self.peers.uplink.narrow(self.now, self.mempool.room(self.now), self.copies(), waiting_bytes)
     }
 
     pub(super) fn add_checked(&mut self, batch: Verified<Batch>, origin: Option<ValidatorId>) {
@@ -117,17 +117,21 @@ impl Core {
         let id = batch.id();
         self.on_batch(source, batch, Some(source));
         self.mempool.pool.sort_in(BatchRef { id, source }, number);
-        // An origin sends a dealt batch again only if some may lack it.
-        self.mempool.pool.get_mut(id).and_then(|held| held.dealt_by.take_if(|origin| *origin == source));
+        // An origin sends a dispersed batch again only if some may lack it.
+        self.mempool.pool.get_mut(id).and_then(|held| held.dispersed_by.take_if(|origin| *origin == source));
     }
 
-    pub(super) fn on_dealt(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
+    pub(super) fn on_dispersed(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
         self.mempool.pool.count_repeat(id, Waste::Resent);
+        if number == BatchNumber::default() {
+            return self.on_redispersed(from, batch);
+        }
         self.on_origins_batch(from, batch, number);
         // Nobody is named a withholder for a small batch, so the leader must carry that in any case.
-        if let Some(held) = self.mempool.pool.get_mut(id).filter(|_| id.bytes as usize >= DEALT_BYTES_MIN) {
-            held.dealt_by = Some(from);
+        if let Some(held) = self.mempool.pool.get_mut(id).filter(|_| id.bytes as usize >= DISPERSED_BYTES_MIN)
+        {
+            held.dispersed_by = Some(from);
         }
     }
 
@@ -136,7 +140,7 @@ impl Core {
         let passes_on = self.leader == Some(self.me()) || self.gathering.is_under_way();
         let is_on_panel = self.epoch.panel.is_some_and(|panel| panel.contains(self.me()));
         Rhythm {
-            spacing: if passes_on { self.pace.leader_check } else { self.pace.follower_check },
+            spacing: if passes_on { self.intervals.leader_check } else { self.intervals.follower_check },
             is_awaited: passes_on || is_on_panel || !self.is_carrying(),
         }
     }
@@ -194,7 +198,7 @@ impl Core {
         let settled = |since: Time| self.now - since > LINK_SETTLED + age.unwrap_or_default();
         let was_linked = self.peers.is_peer(source) && self.peers[source].linked_since.is_some_and(settled);
         let should_have_sent = if self.is_carrying() {
-            id.bytes as usize >= DEALT_BYTES_MIN
+            id.bytes as usize >= DISPERSED_BYTES_MIN
         } else {
             self.own_batches.last_carried.is_none_or(settled)
         };
@@ -204,7 +208,7 @@ impl Core {
             && should_have_sent
             && !self.is_behind()
             && !self.is_off_stream()
-            && self.lag() < PIECES_FIRST
+            && self.lag() < SHARDS_FIRST
             && !self.peers[self.me()].slow
             && !(age.is_some() && self.mempool.quarantine.excuses(self.now, source))
             && !(has_alibi && self.mempool.quarantine.excuses_lateness(self.now, is_busy.then_some(source)))

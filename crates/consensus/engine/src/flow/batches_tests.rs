@@ -1,9 +1,11 @@
 //! What a fetched batch costs a validator that has a backlog.
 
+use switchyard_types::{Build, Genesis, TestKey, TestNetwork, Tip};
+
 use super::*;
 use crate::budget::{Budget, CAP_BYTES_DEFAULT};
 use crate::chain::tree::Backing;
-use crate::wire::{BatchNumber, Circle, Heartbeat, Plan, Position};
+use crate::wire::{BatchNumber, Heartbeat, Plan, Position, RelayGroup};
 
 pub(super) const KEYS: TestNetwork = TestNetwork::new(1, 1, 0);
 const NOW: Time = Time(0);
@@ -26,7 +28,7 @@ fn laggard_from(height: Height, edit: impl Fn(Genesis) -> Genesis, checkpoint: O
         protocols: vec![Protocol { name, model, votes: &[], panel_votes: &[], steady_leader: true, start }],
         budget: Budget::new(CAP_BYTES_DEFAULT, committee).unwrap(),
         proposal_interval_min: ms(0),
-        pace_floor: crate::PACE_FLOOR,
+        interval_floor: crate::INTERVAL_FLOOR,
         verifiers: 1,
         nonce: 1,
         earlier_start: None,
@@ -66,10 +68,13 @@ fn laggard_from(height: Height, edit: impl Fn(Genesis) -> Genesis, checkpoint: O
 }
 
 fn follow_carrying_leader(core: &mut Core) {
-    let circle = Circle { relays: vec![ValidatorId(2), ValidatorId(3)], rest: vec![ME, LEADER] };
+    let group = RelayGroup { relays: vec![ValidatorId(2), ValidatorId(3)], rest: vec![ME, LEADER] };
     let (epoch, round, after) = (core.epoch_number(), Round(0), Sequence(0));
     core.epoch.last_proposer = Some(LEADER);
-    core.on_plan(LEADER, Plan { start: 0, epoch, number: 1, dealt: 0, round, after, circles: vec![circle] });
+    core.on_plan(
+        LEADER,
+        Plan { start: 0, epoch, number: 1, dispersed: 0, round, after, groups: vec![group] },
+    );
     assert!(core.is_carrying());
 }
 

@@ -4,11 +4,11 @@
 
 use super::*;
 use crate::ClockWait;
-use crate::tuning::{CLOCKS_AGREE_AT_DOOR, CLOCKS_AGREE_IN_POOL};
+use crate::tuning::{CLOCKS_AGREE_AT_ADMISSION, CLOCKS_AGREE_IN_POOL};
 
 impl Core {
     pub fn clock_wait(&self) -> ClockWait {
-        self.peers.clock.wait(self.now, CLOCKS_AGREE_AT_DOOR)
+        self.peers.clock.wait(self.now, CLOCKS_AGREE_AT_ADMISSION)
     }
 
     pub(super) fn drop_batches_that_await_clocks(&mut self) {

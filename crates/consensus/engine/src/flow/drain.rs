@@ -55,7 +55,7 @@ impl Core {
 
     pub(super) fn review_drain(&mut self) {
         let Some(Drain { began, .. }) = self.drain else { return };
-        // Members often stop together. A leader first hears which of its neighbours do, or it could name one as its heir.
+        // Members often stop together. A leader first hears which of its neighbours do, or it could name one as its transferee.
         if self.leader != Some(self.me()) || self.now - began >= NEIGHBOUR_DISTANCE_MAX {
             self.on_draining(self.me());
         }
@@ -64,15 +64,15 @@ impl Core {
         }
     }
 
-    pub(super) fn has_closed_its_door(&self) -> bool {
+    pub(super) fn has_stopped_admitting(&self) -> bool {
         self.drain.as_ref().is_some_and(|drain| self.now - drain.began >= DRAIN_GRACE)
     }
 
-    /// It stays for a round trip after its last duty, since pieces and votes are still on their way to it.
+    /// It stays for a round trip after its last duty, since shards and votes are still on their way to it.
     pub fn is_drained(&self) -> bool {
         self.drain.as_ref().is_some_and(|Drain { began, needed }| {
             let is_free = self.now - *needed > self.peers.round_trip() && self.own_batches.oldest().is_none();
-            !self.may_sign() || self.has_closed_its_door() && is_free || self.now - *began >= DRAIN_MAX
+            !self.may_sign() || self.has_stopped_admitting() && is_free || self.now - *began >= DRAIN_MAX
         })
     }
 }

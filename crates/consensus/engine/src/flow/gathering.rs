@@ -1,21 +1,22 @@
-//! In a large network, small batches reach the leader through a relay in each circle, so that many share a packet.
+//! In a large network, small batches reach the leader through a relay in each group, so that many share a packet.
 //!
 //! The relay checks them and passes them on as its own, so it can put no words in an origin's mouth. It then answers for
 //! their junk. So it takes fewer bytes than the junk that a validator is allowed, and liars cannot get it rationed.
 //!
 //! An origin sends a batch directly if it is not proposed soon, and then avoids that relay.
 //!
-//! A leader that has named an heir passes batches on in the same way, until their origins have heard of that.
+//! A leader that has named a transferee passes batches on in the same way, until their origins have heard of that.
 
 use std::time::Duration;
 
+use switchyard_limits::Debt;
+
 use super::*;
-use crate::peers::debt::Debt;
 use crate::wire::BatchNumber;
 
 /// What an origin entrusts to relays. Its burst is one turn's worth, so a larger batch goes directly.
 const ORIGIN_BYTES_PER_SECOND: f64 = 10e3;
-/// What a relay takes from its whole circle. At least half of a circle take turns, so this is enough.
+/// What a relay takes from its whole group. At least half of a relay group take turns, so this is enough.
 const RELAY_BYTES_PER_SECOND: f64 = 24e3;
 const RELAY_BURST: Duration = Duration::from_secs(20);
 const TURN: Duration = Duration::from_millis(250);
@@ -27,7 +28,7 @@ pub struct Gathering {
     taken: BTreeMap<ValidatorId, Debt>,
     /// They are checked in one job, and so leave together.
     unchecked: Vec<BatchId>,
-    /// Until when it passes batches on to its heir, and whose. An origin's batches must not overtake one that was left out.
+    /// Until when it passes batches on to its transferee, and whose. An origin's batches must not overtake one that was left out.
     bequest: (Time, ValidatorSet),
 }
 
@@ -46,12 +47,12 @@ impl Core {
     /// The relay for a new batch of so many `bytes`, unless it should go directly.
     pub(super) fn choose_gatherer(&mut self, bytes: usize) -> Option<ValidatorId> {
         let (me, is_crowd) = (self.me(), peers::crowd(self.peers.committee()) > 0);
-        let circle = self.router.own_circle().filter(|_| is_crowd && self.leader != Some(me))?;
+        let group = self.router.own_group().filter(|_| is_crowd && self.leader != Some(me))?;
         let turn = self.peers.clock.time(self.now).0 / TURN.as_micros() as u64;
-        let mut relays = (turn..).take(circle.relays.len()).map(|turn| circle.vote_relay(Sequence(turn)));
+        let mut relays = (turn..).take(group.relays.len()).map(|turn| group.vote_relay(Sequence(turn)));
         let Gathering { avoided, entrusted, .. } = &mut self.gathering;
         // So many have probably been blamed for a leader's faults.
-        if avoided.len() * 2 > circle.relays.len() {
+        if avoided.len() * 2 > group.relays.len() {
             *avoided = ValidatorSet::default();
         }
         let relay = relays.find(|&its| !avoided.contains(its) && self.peers.is_live(self.now, its))?;
@@ -60,8 +61,8 @@ impl Core {
     }
 
     pub(super) fn on_entrusted(&mut self, origin: ValidatorId, batch: Batch, number: BatchNumber) {
-        let circle = self.router.own_circle().filter(|circle| circle.members().any(|its| its == origin));
-        let Some(sharers) = circle.map(|circle| circle.members().count()) else { return };
+        let group = self.router.own_group().filter(|group| group.members().any(|its| its == origin));
+        let Some(sharers) = group.map(|group| group.members().count()) else { return };
         let id = batch.id();
         if self.mempool.pool.get(id).is_none() && self.gathering.affords(self.now, origin, id, sharers) {
             self.on_origins_batch(origin, batch, number);
@@ -69,9 +70,9 @@ impl Core {
         }
     }
 
-    /// Call it when this validator has named an heir.
-    pub(super) fn begin_bequest(&mut self, heir: ValidatorId) {
-        let origins = self.peers.others().filter(|&origin| origin != heir).collect();
+    /// Call it when this validator has named a transferee.
+    pub(super) fn begin_bequest(&mut self, transferee: ValidatorId) {
+        let origins = self.peers.others().filter(|&origin| origin != transferee).collect();
         self.gathering.bequest = (self.now + 2 * self.peers.round_trip(), origins);
         for origin in origins.iter() {
             let waiting = Vec::from_iter(self.mempool.pool.queue(origin).map(|queued| queued.id));
@@ -85,9 +86,9 @@ impl Core {
         if self.now >= *until || !origins.contains(origin) || self.mempool.pool.is_pinned(id) {
             return;
         }
-        let is_undealt = self.mempool.pool.get(id).is_some_and(|held| held.dealt_by.is_none());
+        let is_undispersed = self.mempool.pool.get(id).is_some_and(|held| held.dispersed_by.is_none());
         let sharers = self.peers.committee().size();
-        if self.is_carrying() && is_undealt && self.gathering.affords(self.now, origin, id, sharers) {
+        if self.is_carrying() && is_undispersed && self.gathering.affords(self.now, origin, id, sharers) {
             self.gathering.unchecked.push(id);
             self.pass_on_gathered();
         } else {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use switchyard_limits::Debt;
+
 use super::*;
-use crate::line::{Line, Share};
-use crate::pace::Slowdown;
-use crate::peers::debt::Debt;
+use crate::intervals::Slowdown;
 use crate::peers::rest::Scene;
 use crate::peers::{crowd, heartbeat_interval};
 use crate::stagger::{TURN_INTERVAL, TURN_PEERS};
+use crate::uplink::{Share, Uplink};
 use crate::wire::{Heartbeat, Holdings, Lane, Overdue};
 
 const HEARTBEATS_AT_ONCE: usize = 16;
@@ -52,11 +53,11 @@ impl Heartbeats {
         overdue: &[Overdue],
         holdings: &[Holdings],
         peers: usize,
-        line: &Line,
+        uplink: &Uplink,
     ) -> bool {
         let bytes = size_of_val(overdue) + holdings.iter().map(Holdings::bytes).sum::<usize>();
         let price = Duration::from_secs_f64((bytes * peers) as f64 / OVERDUE_BYTES_PER_SECOND);
-        let price = price.max(line.time_for(Share::Repeats, bytes * peers));
+        let price = price.max(uplink.time_for(Share::Repeats, bytes * peers));
         let is_due =
             overdue != self.told.0 || holdings != self.told.1 || now - self.told.2 >= price * REPEAT_RARITY;
         let tells = bytes == 0 || is_due && self.telling.try_charge(now, price, OVERDUE_BURST.max(price));
@@ -79,16 +80,17 @@ impl Core {
         self.peers.judge_speeds(now, self.trailing(), self.mempool.do_proposals_queue(now));
         let fan_out = self.router.fan_out().filter(|_| self.has_steady_leader());
         let slowdown = self.heartbeats.slowdown.follow(self.peers.committee(), self.peers.usual_strain(now));
-        self.pace = Pace::new(self.peers.committee(), fan_out, slowdown, self.mempool.load.last_weight());
-        self.pace
-            .slow_to(self.peers.line.proposal_interval(fan_out.unwrap_or(self.peers.committee().size())));
-        self.pace.proposal = self.pace.proposal.max(self.config.proposal_interval_min);
-        self.reads.spacing = self.pace.probe;
+        self.intervals =
+            Intervals::new(self.peers.committee(), fan_out, slowdown, self.mempool.load.last_weight());
+        self.intervals
+            .slow_to(self.peers.uplink.proposal_interval(fan_out.unwrap_or(self.peers.committee().size())));
+        self.intervals.proposal = self.intervals.proposal.max(self.config.proposal_interval_min);
+        self.reads.spacing = self.intervals.probe;
         self.show_late_batches();
         self.show_manifest();
         let (overdue, holdings) = self.overdue();
         let tells =
-            self.heartbeats.tells(now, &overdue, &holdings, self.peers.linked().len(), &self.peers.line);
+            self.heartbeats.tells(now, &overdue, &holdings, self.peers.linked().len(), &self.peers.uplink);
         let heartbeat = Heartbeat {
             position: self.chain.position(),
             voting,
@@ -193,7 +195,7 @@ mod tests {
         let tells = |beat: &u64| {
             let batch = BatchRef { id, source: ValidatorId(if changes { *beat as u16 } else { 0 }) };
             let list = vec![Overdue { batch, available: false }; entries];
-            heartbeats.tells(Time(0) + ms(10_000 + beat * 100), &list, &[], 48, &Line::default())
+            heartbeats.tells(Time(0) + ms(10_000 + beat * 100), &list, &[], 48, &Uplink::default())
         };
         (0..100).filter(tells).count()
     }
@@ -213,7 +215,7 @@ mod tests {
         let mut heartbeats = Heartbeats::default();
         let mut beats = (0..).map(|beat| Time(0) + ms(100) * beat);
         let mut beats_until_told = |heartbeats: &mut Heartbeats, list: &[Overdue]| {
-            beats.position(|now| heartbeats.tells(now, list, &[], 48, &Line::default())).unwrap() + 1
+            beats.position(|now| heartbeats.tells(now, list, &[], 48, &Uplink::default())).unwrap() + 1
         };
         assert_eq!([&old, &new, &new].map(|list| beats_until_told(&mut heartbeats, list)), [1, 14, 109]);
         heartbeats.take_link();

@@ -4,7 +4,7 @@ use switchyard_protocol::Recipient;
 
 use super::*;
 use crate::waste::Waste;
-use crate::wire::{Heartbeat, Lane, PieceFrame, Unsound};
+use crate::wire::{Heartbeat, Lane, ShardFrame, Unsound};
 
 /// What one peer may have waiting for the next epoch.
 const EARLY_BYTES_PER_PEER_MAX: usize = 32 << 10;
@@ -24,14 +24,14 @@ impl Core {
         if !self.peers.is_peer(from) {
             return;
         }
-        // Nearly all frames are pieces. One that is unsound is convicted below.
-        let is_sound = |piece: &PieceFrame| {
-            frame.len() <= Lane::Pieces.frame_bytes_max()
-                && piece.label.author.index() < self.peers.committee().numbers()
+        // Nearly all frames are shards. One that is unsound is convicted below.
+        let is_sound = |shard: &ShardFrame| {
+            frame.len() <= Lane::Shards.frame_bytes_max()
+                && shard.label.author.index() < self.peers.committee().numbers()
         };
-        if let Some(piece) = PieceFrame::read(frame).filter(is_sound) {
+        if let Some(shard) = ShardFrame::read(frame).filter(is_sound) {
             self.peers.hear(self.now, from);
-            return self.on_piece(from, &piece);
+            return self.on_shard(from, &shard);
         }
         let mut message = match Message::decode_up_to(self.config.release.wire.newest, frame) {
             Ok(message) => message,
@@ -71,7 +71,7 @@ impl Core {
         false
     }
 
-    /// `from` has sent the message itself, or signed the parcel that held it.
+    /// `from` has sent the message itself, or signed the payload that held it.
     pub(super) fn on_decoded(&mut self, from: ValidatorId, message: Message, bytes: usize) {
         match &message {
             Message::Vote { mark, .. } => self.peers.take_mark(from, Some(*mark)),
@@ -148,7 +148,7 @@ impl Core {
                 self.on_heartbeat(from, &heartbeat);
             }
             Message::Quorum { quorum, .. } => self.on_relayed_quorum(from, quorum),
-            Message::Piece(_) => unreachable!("a sound piece is taken as it arrives"),
+            Message::Shard(_) => unreachable!("a sound shard is taken as it arrives"),
             Message::Plan(plan) => self.on_plan(from, *plan),
             Message::Lacking { label, held } => self.on_lacking(from, label, &held),
             Message::AskCovers(label) => self.router.serve_covers(self.now, from, label, &mut self.outbox),
@@ -170,7 +170,7 @@ impl Core {
             Message::Attestation { root, generation, attestation } => {
                 self.on_attestation(from, root, generation, attestation)
             }
-            Message::Errand(bytes) => self.outbox.push(Output::Errand { peer: from, bytes }),
+            Message::ProxiedRequest(bytes) => self.outbox.push(Output::ProxiedRequest { peer: from, bytes }),
             Message::Stored(bytes) => self.on_stored(from, bytes),
         }
     }

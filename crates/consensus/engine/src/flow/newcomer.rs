@@ -38,7 +38,7 @@ impl Core {
         self.learn_chain(checkpoint, None);
     }
 
-    /// Its disk may be far behind, and the members have not told it which chain stands.
+    /// Its disk may be far behind, and the members have not told it which chain is canonical.
     fn is_adrift(&self) -> bool {
         self.is_following() && !self.recovery.is_summoned
     }

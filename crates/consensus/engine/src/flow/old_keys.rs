@@ -9,7 +9,7 @@ use crate::wire::{Landmark, Offer, Request, handoffs_in};
 const ANCESTRY_WIRE: u16 = 9;
 
 impl Core {
-    /// The furthest that this validator knows the chain that stands. After a loss of disks, only its record may show the new keys.
+    /// The furthest that this validator knows the canonical chain. After a loss of disks, only its record may show the new keys.
     pub(super) fn furthest_epochs(&self) -> &EpochChain {
         let (proved, recovered) =
             (self.proved_epochs(), self.lineages.ahead(&self.chain.epochs, self.chain.position()));

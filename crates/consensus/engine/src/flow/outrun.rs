@@ -1,7 +1,7 @@
 //! Replaces a leader under which a voter stays too far behind to take its clients' submissions.
 //!
 //! A leader can keep its proposals from one validator, and make them faster than that one can fetch them. Nobody else can tell
-//! that from a poor line or a false claim. So all laggards together cost about one change of leader a minute, and each only until
+//! that from a poor uplink or a false claim. So all laggards together cost about one change of leader a minute, and each only until
 //! more leaders have been tried than can lie.
 
 use super::batches::BEHIND_BLOCKS;

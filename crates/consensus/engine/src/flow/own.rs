@@ -10,7 +10,7 @@ use super::*;
 use crate::ClockNeeds;
 use crate::peers::heartbeat_interval;
 use crate::tuning::{REPORT_AFTER, RESEND_FIRST, RESEND_MAX};
-use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Parcel};
+use crate::wire::{BatchNumber, DISPERSED_BYTES_MIN, Payload};
 
 /// A leader that has had no link for so long has not died, or it would have been replaced. It must fetch this
 /// validator's batches from the others.
@@ -38,7 +38,7 @@ enum Reach {
     },
     Everybody,
     /// Everybody, but through relays, which may have lost it.
-    Dealt,
+    Dispersed,
 }
 
 /// This validator's uncommitted batches, which it sends until they are ordered.
@@ -76,7 +76,7 @@ impl Own {
             }
             Reach::Everybody => outbox.send(Recipient::Others, &Message::Batch(batch, self.number)),
             Reach::Entrusted { relay, .. } => outbox.send_to(relay, &Message::Entrusted(batch, self.number)),
-            Reach::Leader(_) | Reach::Dealt | Reach::Nobody => {}
+            Reach::Leader(_) | Reach::Dispersed | Reach::Nobody => {}
         }
     }
 }
@@ -120,7 +120,7 @@ impl Core {
     pub fn on_submit(&mut self, batch: Verified<Batch>) {
         let verdict =
             if self.orders_hasty_exit(&batch) { Err(DropReason::Behind) } else { self.may_submit() };
-        // The door has refused such submissions one by one, unless the wait has only just begun.
+        // The admission queue has refused such submissions one by one, unless the wait has only just begun.
         let wait = self.clock_wait();
         let awaits_clocks = wait.is_any() && wait.holds_back(ClockNeeds::of_batch(&batch));
         let verdict = verdict.and(if awaits_clocks { Err(DropReason::Busy) } else { Ok(()) });
@@ -129,16 +129,16 @@ impl Core {
                 self.outbox.push(Output::Dropped { batch: batch.id(), reason, sent: false });
             }
             _ => {
-                if self.peers.line.is_full() {
+                if self.peers.uplink.is_full() {
                     let packed = Message::Batch((*batch).clone(), BatchNumber::default()).encode();
-                    self.peers.line.charge(self.now, [batch.bytes().len(), packed.len()], self.copies());
+                    self.peers.uplink.charge(self.now, [batch.bytes().len(), packed.len()], self.copies());
                 }
                 self.own_batches.add(self.now, (*batch).clone());
                 let load = self.mempool.load.weight(self.now);
                 self.own_batches.rest = self.own_batches.floor.count(
                     self.now,
                     batch.bytes().len(),
-                    self.config.pace_floor * 2 / 5,
+                    self.config.interval_floor * 2 / 5,
                     load,
                 );
                 let own = BatchRef { id: batch.id(), source: self.me() };
@@ -149,26 +149,27 @@ impl Core {
         }
     }
 
-    /// How many bytes this validator's line carries for each byte of its own batches. Where the leader carries them,
+    /// How many bytes this validator's uplink carries for each byte of its own batches. Where the leader carries them,
     /// that is everybody's load, in which it keeps its part.
     pub(super) fn copies(&self) -> usize {
         let others = (self.peers.committee().size() - 1).max(1);
         if self.is_carrying() { self.mempool.load.bytes_per_own_byte().clamp(1, others) } else { others }
     }
 
-    /// Deals out the large batches that have gone nowhere yet, if there are relays for that.
-    fn deal_own_batches(&mut self) {
-        let (now, me, epoch) = (self.now, self.me(), self.epoch_number());
+    /// Disperses the large batches that have gone nowhere yet, if there are relays for that.
+    fn disperse_own_batches(&mut self) {
+        let (now, epoch, mut dispersed) = (self.now, self.epoch_number(), Vec::new());
         let is_due =
-            |own: &&mut Own| own.reach == Reach::Nobody && own.batch.bytes().len() >= DEALT_BYTES_MIN;
+            |own: &&mut Own| own.reach == Reach::Nobody && own.batch.bytes().len() >= DISPERSED_BYTES_MIN;
         for own in self.own_batches.by_age.values_mut().filter(is_due) {
             if !self.router.prepare_batch(now, epoch, &mut self.outbox) {
                 break;
             }
-            self.router.deal(now, Parcel::Batch(own.batch.clone(), own.number));
-            self.mempool.pool.get_mut(own.batch.id()).into_iter().for_each(|held| held.dealt_by = Some(me));
-            own.reach = Reach::Dealt;
+            self.router.disperse(now, Payload::Batch(own.batch.clone(), own.number));
+            dispersed.push(own.batch.id());
+            own.reach = Reach::Dispersed;
         }
+        dispersed.into_iter().for_each(|id| self.mempool.note_dispersed(&self.outlook(), id));
         self.run_coder();
     }
 
@@ -184,7 +185,7 @@ impl Core {
         }
     }
 
-    /// Sends each batch where it has yet to go. Unless it is dealt, that is to a leader that carries batches, and otherwise
+    /// Sends each batch where it has yet to go. Unless it is dispersed, that is to a leader that carries batches, and otherwise
     /// to everybody. A new leader gets the proposed ones too, since its predecessor's proposals may be lost.
     pub fn route_own_batches(&mut self) {
         if self.is_carrying() {
@@ -200,10 +201,10 @@ impl Core {
         let reporting =
             REPORT_AFTER + 3 * (heartbeat_interval(self.peers.committee()) + self.peers.round_trip());
         self.mempool.detour = if is_cut_off { reporting } else { Duration::ZERO };
-        // A leader that doubts this validator carries its batches anyway, and a key that is not listed signs no piece.
-        let is_doubted = self.is_carrying() && !self.mempool.trusts_dealing(self.now, self.me());
+        // A leader that doubts this validator carries its batches anyway, and a key that is not listed signs no shard.
+        let is_doubted = self.is_carrying() && !self.mempool.trusts_dispersal(self.now, self.me());
         if !is_doubted && self.may_sign() {
-            self.deal_own_batches();
+            self.disperse_own_batches();
         }
         let reach = match (self.is_carrying() && !is_cut_off, self.leader) {
             (true, None) => return,
@@ -213,7 +214,7 @@ impl Core {
         if let Reach::Leader(leader) = reach {
             self.entrust_newest_batch(leader);
         }
-        let relay_patience = 3 * (self.peers.round_trip() + self.pace.proposal);
+        let relay_patience = 3 * (self.peers.round_trip() + self.intervals.proposal);
         let proposed =
             self.own_batches.by_age.values().rfind(|own| self.mempool.pool.is_pinned(own.batch.id()));
         let proposed_through =
@@ -227,7 +228,7 @@ impl Core {
                 }
                 self.gathering.avoided.insert(relay);
             }
-            if own.reach == Reach::Dealt && (!is_doubted || self.mempool.pool.is_pinned(own.batch.id())) {
+            if own.reach == Reach::Dispersed && (!is_doubted || self.mempool.pool.is_pinned(own.batch.id())) {
                 // A leader that has proposed much later ones lacks it, perhaps since it had no room for a failed view's batches.
                 let is_passed = proposed_through - own.submitted > REPORT_AFTER
                     && !self.mempool.pool.is_pinned(own.batch.id());
@@ -238,7 +239,7 @@ impl Core {
                 // An id would cost the leader a further round trip.
                 if is_passed
                     && matches!(reach, Reach::Leader(_))
-                    && self.peers.line.afford_resending(self.now, own.batch.bytes().len())
+                    && self.peers.uplink.afford_resending(self.now, own.batch.bytes().len())
                 {
                     own.resend = self.now + RESEND_FIRST;
                     own.send(self.config.me, &mut self.outbox);

@@ -20,9 +20,9 @@ impl Core {
         let is_ready = self.config.release.version > self.chain.epochs.current().version;
         let is_misstated = !self.chain.tip.is_before_upgrade()
             && self.chain.tip.rollout().ready.contains(self.me()) != is_ready;
-        // A loss has led from the old ledger straight into version 4. Its header has no room for the posts that it has kept.
-        let lacks_roster =
-            self.chain.tip.generation.is_none() && self.chain.epochs.current().config.last_loss().is_some();
+        // A rollback has led from the old ledger straight into version 4. Its header has no room for the posts that it has kept.
+        let lacks_roster = self.chain.tip.generation.is_none()
+            && self.chain.epochs.current().config.last_rollback().is_some();
         if (is_misstated || lacks_roster) && self.now >= self.timers.announcement {
             self.announce_version();
         }

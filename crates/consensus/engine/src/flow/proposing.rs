@@ -13,13 +13,13 @@ impl Core {
         let tree = &self.chain.tree;
         let taken =
             tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
-        let dealing = self.pace.proposal.as_secs_f64() * self.dealing_bytes_per_second();
-        self.mempool.select(taken, tree.pinned_bytes(), self.is_carrying().then_some(dealing as usize))
+        let dispersal = self.intervals.proposal.as_secs_f64() * self.dispersal_bytes_per_second();
+        self.mempool.select(taken, tree.pinned_bytes(), self.is_carrying().then_some(dispersal as usize))
     }
 
-    pub(super) fn dealing_bytes_per_second(&self) -> f64 {
-        let line = self.peers.line.dealing_bytes_per_second();
-        self.mempool.dealing_bytes_per_second().min(line.unwrap_or(f64::MAX))
+    pub(super) fn dispersal_bytes_per_second(&self) -> f64 {
+        let uplink = self.peers.uplink.dispersal_bytes_per_second();
+        self.mempool.dispersal_bytes_per_second().min(uplink.unwrap_or(f64::MAX))
     }
 
     pub(super) fn date(&mut self, parent: ProposalId, batches: &[BatchRef]) -> Timestamp {

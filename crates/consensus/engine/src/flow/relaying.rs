@@ -1,15 +1,15 @@
 //! Connects the router to the peers, the module's notes and the pool.
 
-use switchyard_protocol::{Host, Recipient, Standing};
+use switchyard_protocol::{Conditions, Fitness, Recipient};
 
 use super::*;
-use crate::routing::{Company, Offence};
-use crate::tuning::{FLAT_SPREAD_MAX, PIECE_LIFETIME};
+use crate::routing::{Offence, PeerView};
+use crate::tuning::{FLAT_SPREAD_MAX, FREEZE_MIN, SHARD_LIFETIME};
 use crate::waste::Waste;
 use crate::wire::dialect::TIERS_WIRE_MIN;
-use crate::wire::{Label, LadenNote, Parcel, PieceFrame, Plan};
+use crate::wire::{Label, LadenNote, Payload, Plan, ShardFrame};
 
-/// A leader deals out any note whose copies for everybody would come to more than this, such as a large network's
+/// A leader disperses any note whose copies for everybody would come to more than this, such as a large network's
 /// proof that a view may start.
 const COPIES_BYTES_MAX: usize = 4 << 20;
 
@@ -32,7 +32,7 @@ impl Core {
         let has_use = |&its: &ValidatorId| {
             peers.is_live(now, its)
                 && !peers[its].is_off_stream
-                && peers[its].pursuit.behind <= PIECE_LIFETIME
+                && peers[its].pursuit.behind <= SHARD_LIFETIME
                 && !(has_left_8 && is_dated(its) && self.config.release.wire.newest >= TIERS_WIRE_MIN)
         };
         let live: ValidatorSet =
@@ -41,15 +41,17 @@ impl Core {
         let those = |holds: &dyn Fn(ValidatorId) -> bool| live.iter().filter(|&its| holds(its)).collect();
         // Relays that have too much to do vote late and trail a little, which is no reason to leave the work to fewer.
         let is_able = |its| {
-            peers.standing(now, its) <= Standing::Doubtful && peers[its].pursuit.behind <= PIECE_LIFETIME / 2
+            peers.fitness(now, its) <= Fitness::Doubtful && peers[its].pursuit.behind <= SHARD_LIFETIME / 2
         };
-        let company = Company {
+        // Shards have queued through a freeze, and their lateness says nothing of the relays.
+        let thawing = FREEZE_MIN.saturating_sub(now - peers.thawed);
+        let peer_view = PeerView {
             live,
             slow: those(&|its| peers[its].slow),
             voters: those(&is_able),
-            sound: those(&|its| self.standing(its) == Standing::Fit),
+            sound: those(&|its| self.fitness(its) == Fitness::Fit),
             helpers: those(&|its| !peers[its].slow && !peers.is_convicted(now, its)),
-            queueing: peers.line.delay().max(peers.queueing(now)),
+            queueing: peers.uplink.delay().max(peers.queueing(now)).max(thawing),
             farthest: live
                 .iter()
                 .map(|its| peers.distance(its))
@@ -59,10 +61,10 @@ impl Core {
             is_dated: live.iter().any(is_dated),
             is_rejoining: self.is_rejoining(),
         };
-        self.router.is_line_narrow = peers.line.is_narrow();
+        self.router.is_uplink_narrow = peers.uplink.is_narrow();
         self.router.busy =
             peers.committee().validators().filter(|&its| self.mempool.pool.credit.is_busy(its)).collect();
-        self.router.review(now, company, |one, other| peers.distances.between(one, other));
+        self.router.review(now, peer_view, |one, other| peers.distances.between(one, other));
         self.router
             .review_roughly(now, peers.usual_strain(now), |one, other| peers.distances.between(one, other));
         if self.leader == Some(self.me()) {
@@ -70,7 +72,7 @@ impl Core {
         }
     }
 
-    /// Sends a note to all. One with a fresh proposal is dealt out with the proposal's batches, if the plan allows.
+    /// Sends a note to all. One with a fresh proposal is dispersed with the proposal's batches, if the plan allows.
     pub(super) fn broadcast_note(&mut self, note: WireNote) {
         let (now, epoch, mark) = (self.now, self.epoch_number(), self.outbox.mark);
         let own = note.proposals.first().filter(|its| its.proposer == self.me() && self.has_steady_leader());
@@ -78,7 +80,7 @@ impl Core {
             return self.broadcast_bare_note(note);
         };
         let batches = self.mempool.to_carry(now, proposal);
-        self.router.deal(now, Parcel::Note(LadenNote { note, mark, batches }));
+        self.router.disperse(now, Payload::Note(LadenNote { note, mark, batches }));
         self.run_coder();
     }
 
@@ -87,12 +89,12 @@ impl Core {
         let (now, epoch, mark) = (self.now, self.epoch_number(), self.outbox.mark);
         let rounds = note.proposals.iter().map(|proposal| proposal.round);
         let round = rounds.chain(note.votes.iter().map(|vote| vote.statement.slot.round)).next();
-        let may_deal = self.leader == Some(self.me())
+        let may_disperse = self.leader == Some(self.me())
             && self.has_steady_leader()
             && self.mempool.arrears.overdue.is_none()
             && encode(&note).len() * self.peers.committee().size() > COPIES_BYTES_MAX;
-        if may_deal && round.is_some_and(|round| self.router.open(now, epoch, round, &mut self.outbox)) {
-            self.router.deal(now, Parcel::Note(LadenNote { note, mark, batches: Vec::new() }));
+        if may_disperse && round.is_some_and(|round| self.router.open(now, epoch, round, &mut self.outbox)) {
+            self.router.disperse(now, Payload::Note(LadenNote { note, mark, batches: Vec::new() }));
             self.run_coder();
         } else {
             self.outbox.send(Recipient::Others, &Message::Note { epoch, note, mark });
@@ -112,24 +114,24 @@ impl Core {
         }
     }
 
-    pub(super) fn on_piece(&mut self, from: ValidatorId, piece: &PieceFrame) {
+    pub(super) fn on_shard(&mut self, from: ValidatorId, shard: &ShardFrame) {
         if self.peers.is_convicted(self.now, from) {
             return;
         }
-        self.stream.piece_bytes += piece.frame.len();
-        if self.router.is_spare(piece) {
-            self.mempool.pool.wasted.waste(Waste::SparePiece, piece.frame.len());
+        self.stream.shard_bytes += shard.frame.len();
+        if self.router.is_spare(shard) {
+            self.mempool.pool.wasted.waste(Waste::SpareShard, shard.frame.len());
         }
-        match self.router.take_piece(self.now, from, piece, &self.chain.epochs, &mut self.outbox) {
+        match self.router.take_shard(self.now, from, shard, &self.chain.epochs, &mut self.outbox) {
             Ok(true) => self.run_coder(),
             Ok(false) => {}
             Err(Offence { by, what }) => self.peers.convict(self.now, by, &what),
         }
     }
 
-    /// Call it whenever a parcel is to be cut or rebuilt.
+    /// Call it whenever a payload is to be cut or rebuilt.
     pub(super) fn run_coder(&mut self) {
-        match self.router.next_job(self.now, || self.guard.parcel_signer()) {
+        match self.router.next_job(self.now, || self.guard.payload_signer()) {
             Some(job) if job.is_light() => self.on_coded(job.finish()),
             Some(job) => self.outbox.push(Output::Code(job.into())),
             None => {}
@@ -140,8 +142,8 @@ impl Core {
         for taken in self.router.take_coded(self.now, coded, &mut self.outbox) {
             match taken {
                 Ok((Label { author, .. }, _)) if !self.peers.is_peer(author) => {}
-                Ok((label, Parcel::Batch(batch, number))) => self.on_dealt(label.author, batch, number),
-                Ok((Label { author, epoch, .. }, Parcel::Note(LadenNote { note, mark, .. }))) => {
+                Ok((label, Payload::Batch(batch, number))) => self.on_dispersed(label.author, batch, number),
+                Ok((Label { author, epoch, .. }, Payload::Note(LadenNote { note, mark, .. }))) => {
                     self.peers.hear(self.now, author);
                     self.chain.stirred = true;
                     let message = Message::Note { epoch, note, mark };
@@ -156,9 +158,9 @@ impl Core {
         self.run_coder();
     }
 
-    /// In a backlog the pieces are probably still on their way, and everybody asks for them.
+    /// In a backlog the shards are probably still on their way, and everybody asks for them.
     pub(super) fn on_lacking(&mut self, from: ValidatorId, label: Label, held: &[bool]) {
-        if !self.peers.line.is_backlogged() {
+        if !self.peers.uplink.is_backlogged() {
             self.router.serve(self.now, from, label, held, &mut self.outbox);
         }
     }

@@ -60,10 +60,10 @@ impl Core {
         let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
         let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
         let amnesia = amnesia.map_or(saved.amnesia, Amnesia::Whole);
-        let pace = Pace::new(committee, None, ms(0), 0.0);
+        let intervals = Intervals::new(committee, None, ms(0), 0.0);
         let mut core = Self {
             now,
-            pace,
+            intervals,
             cadence: Cadence::default(),
             epoch: EpochState { saved_module: saved.module, ..EpochState::new(epochs.current().committee()) },
             outbox: Outbox::default(),
@@ -71,14 +71,14 @@ impl Core {
             peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
             heartbeats: Default::default(),
             router: Router::new(me, committee, config.nonce as u64)
-                .with_room(config.budget.more_pieces_bytes),
+                .with_room(config.budget.more_shards_bytes),
             guard: Guard::new(me, config.key.clone(), *epochs.network(), &saved.high_water),
             mark,
             mempool: Mempool::new(me, committee, config.budget.pool_bytes_per_peer, config.verifiers),
             fetcher: Fetcher::default(),
             server: Server::new(committee),
-            reads: Reads::new(pace.probe),
-            probers: Probers::new(committee, pace.probe),
+            reads: Reads::new(intervals.probe),
+            probers: Probers::new(committee, intervals.probe),
             recovery: Recovery::new(
                 now,
                 committee,

@@ -1,10 +1,10 @@
 //! Follows the changes of members.
 //!
 //! Votes and certificates count among the members of their own epoch, so the module and the tally are made for those. All
-//! else deals with the *company*: the members of the newest epoch that is proved. The two differ only while this validator is
+//! else deals with the *latest committee*: the members of the newest epoch that is proved. The two differ only while this validator is
 //! behind. It must then fetch from those who are members now, and bound the liars among those, whoever was a member at its height.
 //!
-//! The parts keep what they hold when the company changes, so no link, batch or read is lost. Their tables never shrink.
+//! The parts keep what they hold when the latest committee changes, so no link, batch or read is lost. Their tables never shrink.
 
 use super::*;
 
@@ -65,25 +65,25 @@ impl Core {
 
     pub(super) fn reseat(&mut self) {
         let before = self.peers.committee();
-        let company = self.proved_epochs().current().committee().padded_to(before.numbers());
-        if company == before {
+        let latest_committee = self.proved_epochs().current().committee().padded_to(before.numbers());
+        if latest_committee == before {
             return;
         }
-        tracing::info!(members = company.size(), "the members have changed");
-        let budget = self.config.budget.among(company);
+        tracing::info!(members = latest_committee.size(), "the members have changed");
+        let budget = self.config.budget.among(latest_committee);
         if budget.cap_bytes > self.config.budget.cap_bytes {
             tracing::warn!(needed_bytes = budget.cap_bytes, "so many members need more than the buffer cap");
         }
-        self.peers.reseat(company);
-        self.stagger.reseat(company);
-        self.router.reseat(company);
-        self.mempool.reseat(company, budget.pool_bytes_per_peer);
-        self.server.reseat(company);
-        self.probers.reseat(company);
-        self.recovery.reseat(company);
-        self.lineages.reseat(company);
-        self.early.resize_with(company.numbers(), Default::default);
-        self.outbox.push(Output::Reseated(Box::new((company, budget))));
+        self.peers.reseat(latest_committee);
+        self.stagger.reseat(latest_committee);
+        self.router.reseat(latest_committee);
+        self.mempool.reseat(latest_committee, budget.pool_bytes_per_peer);
+        self.server.reseat(latest_committee);
+        self.probers.reseat(latest_committee);
+        self.recovery.reseat(latest_committee);
+        self.lineages.reseat(latest_committee);
+        self.early.resize_with(latest_committee.numbers(), Default::default);
+        self.outbox.push(Output::Reseated(Box::new((latest_committee, budget))));
         self.review_routes();
         if self.has_retired() {
             tracing::warn!("its member has retired, so it sends its clients elsewhere");

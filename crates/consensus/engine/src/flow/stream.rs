@@ -1,6 +1,6 @@
-//! A validator either takes the live stream of pieces or fetches what has been committed, and does not do both for long.
+//! A validator either takes the live stream of shards or fetches what has been committed, and does not do both for long.
 //!
-//! Both together are more than a busy line carries. It then loses pieces, and so must go on fetching. Fetching alone takes about
+//! Both together are more than a busy uplink carries. It then loses shards, and so must go on fetching. Fetching alone takes about
 //! half the bytes of the stream, and no signature checks. So a laggard asks the authors to leave it out of their plans, and asks
 //! to be let in once it has nearly caught up (journal/decisions/laggards-leave-the-stream.md).
 
@@ -9,14 +9,14 @@ use std::time::Duration;
 use switchyard_protocol::Probation;
 
 use super::*;
-use crate::tuning::PIECE_LIFETIME;
+use crate::tuning::SHARD_LIFETIME;
 use crate::wire::dialect::LAGGARDS_WIRE_MIN;
 
 /// About a tenth of a second on a busy network. A validator that stays further behind is in no quorum.
 pub(super) const NEAR_BLOCKS: u64 = 8;
 /// One that takes longer to get where the others are leaves. They would drop it after a second anyway.
 const PURSUIT_MAX: Duration = ms(600);
-/// It has half as long for this time after a rest, since its line or its processor is probably still too slow.
+/// It has half as long for this time after a rest, since its uplink or its processor is probably still too slow.
 const TRIAL: Duration = ms(8000);
 /// One that is far from all its peers gets no nearer by fetching, and joins after so long.
 const APPROACH_MAX: Duration = ms(2000);
@@ -28,7 +28,7 @@ const REST_MAX: Duration = ms(16_000);
 /// It leaves after so many spans in a row with both kinds of traffic. That outlasts the overlap as it joins.
 const SPAN: Duration = ms(500);
 const DOUBLED_SPANS_MAX: u32 = 3;
-/// Less than this in a span fills no line that could carry a busy network.
+/// Less than this in a span fills no uplink that could carry a busy network.
 const DOUBLED_BYTES_MIN: usize = 256 << 10;
 /// Any frame may be lost. So a laggard repeats that it is off the stream, and its peers believe that only for a while.
 const REPEAT: Duration = ms(1000);
@@ -41,11 +41,11 @@ pub struct Stream {
     has_kept_up: bool,
     /// A height that it has yet to reach, and when it heard that the others were there.
     goal: Option<(Height, Time)>,
-    /// When it was last too far behind to have any use for pieces.
+    /// When it was last too far behind to have any use for shards.
     far: Time,
     last_off: Option<Time>,
     span_began: Time,
-    pub piece_bytes: usize,
+    pub shard_bytes: usize,
     pub fetched_bytes: usize,
     doubled_spans: u32,
 }
@@ -53,7 +53,7 @@ pub struct Stream {
 impl Stream {
     fn is_doubled(&mut self, now: Time, is_near: bool) -> bool {
         if now - self.span_began >= SPAN {
-            let bytes = [&mut self.piece_bytes, &mut self.fetched_bytes].map(std::mem::take);
+            let bytes = [&mut self.shard_bytes, &mut self.fetched_bytes].map(std::mem::take);
             let (less, more) = (bytes[0].min(bytes[1]), bytes[0].max(bytes[1]));
             let is_doubled = !is_near && less >= DOUBLED_BYTES_MIN && 3 * less >= more;
             (self.span_began, self.doubled_spans) =
@@ -69,7 +69,7 @@ impl Core {
     }
 
     pub(super) fn is_rejoining(&self) -> bool {
-        !self.is_behind() && self.stream.last_off.is_some_and(|then| self.now - then < PIECE_LIFETIME)
+        !self.is_behind() && self.stream.last_off.is_some_and(|then| self.now - then < SHARD_LIFETIME)
     }
 
     /// Call it every tick.

@@ -3,19 +3,19 @@
 use switchyard_protocol::{Note, Recipient};
 
 use super::*;
-use crate::line::Share;
 use crate::peers::heartbeat_interval;
 use crate::tuning::{VOTE_REPEAT_SLACK, VOTE_REPEAT_STALL_MAX};
+use crate::uplink::Share;
 use crate::voting::outbox::Outgoing;
 use crate::voting::tally::Counted;
 use crate::wire::Lane;
 
 const OWN_VOTES_MAX: usize = 160;
-/// About what a vote takes on the line.
+/// About what a vote takes on the uplink.
 const VOTE_BYTES: usize = 256;
 /// A vote goes with so many heartbeats, any of which may be lost.
 const HEARTBEATS_PER_VOTE: u32 = 3;
-/// One piece convicts a validator; a few more are kept for the record.
+/// One proof convicts a validator; a few more are kept for the record.
 const EVIDENCE_PER_SIGNER_MAX: usize = 2;
 
 pub fn to_wire(note: Note) -> WireNote {
@@ -294,7 +294,7 @@ impl Core {
         let (slot, message) = (vote.statement.slot, self.vote_message(vote));
         let last = self.epoch.newest_votes[usize::from(slot.kind)].replace((vote, self.now));
         let is_busy = self.peers.committee().groups() > 1
-            || last.is_some_and(|(_, sent)| self.now - sent < self.pace.quiet)
+            || last.is_some_and(|(_, sent)| self.now - sent < self.intervals.quiet)
                 && !self.is_handover(vote.statement);
         match self.router.vote_relays(self.epoch_number(), slot).filter(|_| is_busy) {
             Some(relays) => self.outbox.send_frame(relays, message.lane(), &message.encode()),
@@ -314,7 +314,7 @@ impl Core {
     /// that failed on the last proposal before a pause.
     pub(super) fn send_newest_votes(&mut self, peer: ValidatorId) {
         let (interval, size) = (heartbeat_interval(self.peers.committee()), self.peers.committee().size());
-        let is_dear = self.peers.line.time_for(Share::Repeats, 2 * size * VOTE_BYTES) > interval;
+        let is_dear = self.peers.uplink.time_for(Share::Repeats, 2 * size * VOTE_BYTES) > interval;
         let age_max = interval * if is_dear { 1 } else { HEARTBEATS_PER_VOTE };
         for &(vote, _) in
             self.epoch.newest_votes.iter().flatten().filter(|(_, sent)| self.now - *sent < age_max)
@@ -332,7 +332,7 @@ impl Core {
         let stalled = (self.now - self.chain.last_commit).min(VOTE_REPEAT_STALL_MAX);
         let backoff = if self.epoch.own_votes.len() > 1 { stalled / 4 } else { ms(0) };
         let bytes = self.epoch.own_votes.len() * self.peers.committee().size() * VOTE_BYTES;
-        let sending = self.peers.line.time_for(Share::Repeats, bytes).min(VOTE_REPEAT_STALL_MAX);
+        let sending = self.peers.uplink.time_for(Share::Repeats, bytes).min(VOTE_REPEAT_STALL_MAX);
         self.timers.vote_repeat =
             self.now + VOTE_REPEAT_SLACK + self.peers.round_trip() * 2 + backoff.max(sending);
     }

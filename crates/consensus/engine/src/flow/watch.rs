@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_protocol::{Host, PIPELINE_DEPTH_MAX, Reason, Status};
+use switchyard_protocol::{Conditions, PIPELINE_DEPTH_MAX, Reason, Status};
 
 use super::*;
 use crate::chain::tree::Node;
@@ -11,7 +11,7 @@ use crate::mempool::deadline::Work;
 use crate::mempool::{Outlook, Progress, reports};
 use crate::sync::fetcher::take_request;
 use crate::tuning::{
-    BUSY_DISK_WAIT, DUE_BLOCK_GRACE, FREEZE_SLACK, PAUSE_STRAIN_WEIGHT, PIECES_FIRST, ROUND_TRIP_MIN,
+    BUSY_DISK_WAIT, DUE_BLOCK_GRACE, FREEZE_SLACK, PAUSE_STRAIN_WEIGHT, ROUND_TRIP_MIN, SHARDS_FIRST,
     START_GRACE, START_GRACE_PER_VALIDATOR, STRAIN_IGNORED,
 };
 use crate::wire::{Holdings, Overdue, Request};
@@ -33,8 +33,9 @@ impl Core {
         let distance = distance.map_or(round_trip, |distance| distance.min(2 * round_trip));
         let liars_max =
             if epoch.config.model == FaultModel::Crash { 0 } else { self.peers.committee().liars_max() };
-        let at_leader = self.pace.proposal + self.crowd_patience();
-        let queueing = self.peers.queueing(now) + 2 * (self.peers.line.delay() + self.peers.line.patience());
+        let at_leader = self.intervals.proposal + self.crowd_patience();
+        let queueing =
+            self.peers.queueing(now) + 2 * (self.peers.uplink.delay() + self.peers.uplink.patience());
         let trip = distance + queueing + self.peers.sync_time() + at_leader;
         Outlook {
             now,
@@ -88,7 +89,7 @@ impl Core {
                 || self.outbox.disk_wait(self.now) > BUSY_DISK_WAIT
                 || self.is_poor_judge(),
             is_strained: self.peers.usual_strain(self.now) > STRAIN_IGNORED,
-            lacks_pieces: self.router.last_missed.is_some_and(|at| self.now - at < PIECES_FIRST),
+            lacks_shards: self.router.last_missed.is_some_and(|at| self.now - at < SHARDS_FIRST),
             is_steady: self.has_steady_leader(),
             block_due_after: (self.is_block_due(&self.chain.tip, DUE_BLOCK_GRACE) && !is_ending)
                 .then_some(proposals.0),
@@ -139,13 +140,13 @@ impl Core {
 
     fn observe_leader(&mut self, leader: Option<ValidatorId>, round: Round) {
         let last = std::mem::replace(&mut self.leader, leader);
-        if let Some(heir) = leader.filter(|_| last.is_some() && self.has_steady_leader())
-            && self.mempool.deadline.pass_to(self.now, heir, round)
+        if let Some(transferee) = leader.filter(|_| last.is_some() && self.has_steady_leader())
+            && self.mempool.deadline.pass_to(self.now, transferee, round)
         {
-            tracing::info!(%round, new_leader = heir.0, "the leader has made way for a better one");
+            tracing::info!(%round, new_leader = transferee.0, "the leader has made way for a better one");
             self.counters.leader_changes += 1;
             if last == Some(self.me()) {
-                self.begin_bequest(heir);
+                self.begin_bequest(transferee);
             }
         }
         let Some(leader) =
@@ -200,7 +201,7 @@ impl Core {
 
     pub(super) fn silence_max(&self) -> Duration {
         let strain = self.peers.usual_strain(self.now) * PAUSE_STRAIN_WEIGHT;
-        peers::heartbeat_interval(self.peers.committee()) + FREEZE_SLACK + strain + self.peers.line.delay()
+        peers::heartbeat_interval(self.peers.committee()) + FREEZE_SLACK + strain + self.peers.uplink.delay()
     }
 
     pub(super) fn watch_leader(&mut self) {
@@ -216,7 +217,7 @@ impl Core {
         if leader == self.me() {
             return self.fetch_reported(&outlook);
         }
-        let round_trip = outlook.round_trip + self.peers.line.patience();
+        let round_trip = outlook.round_trip + self.peers.uplink.patience();
         let late = self.mempool.is_neglected(&Outlook { round_trip, ..outlook }, &self.progress());
         let panel_frozen_from = self.panel_frozen_from();
         let frozen_from =
@@ -255,7 +256,7 @@ impl Core {
         let sync_time = self.outbox.disk_wait(self.now).max(self.peers.sync_time());
         // A job waits for a core as a vote waits for the disk, and no other leader would shorten either wait.
         let step_time = sync_time.max(self.peers.usual_pause) + self.mempool.checker.slowness(self.now);
-        let round_trip = outlook.round_trip + self.peers.line.patience();
+        let round_trip = outlook.round_trip + self.peers.uplink.patience();
         self.mempool.arrears.check(self.now, round_trip, step_time, owed);
     }
 
@@ -265,7 +266,7 @@ impl Core {
         }
         let (epoch, sequence) = (self.epoch_number(), Sequence(u64::MAX));
         let answer_time = reports::answer_time(outlook.round_trip + self.peers.queueing(self.now));
-        for (holder, mut missing) in self.mempool.asks(outlook, answer_time) {
+        for (holder, mut missing) in self.mempool.asks(outlook, answer_time, !self.router.has_dated_peers()) {
             while !missing.is_empty() {
                 let batches = take_request(&mut missing);
                 self.outbox.send_to(holder, &Message::Request(Request::Batches { epoch, sequence, batches }));

@@ -10,7 +10,7 @@
 //! On a stable network, an honest origin's oldest batch and all the batches of its [manifest](super::manifests) become
 //! owed within three rounds of reports, and stay so until they commit. Call either a *debt*. Once a payment is old
 //! enough to be listed, its origin has one debt open. At most a second after that is paid, the origin makes a manifest
-//! that holds the payment, since its pace keeps its queue shorter than a manifest can be. So a payment waits for two
+//! that holds the payment, since its proposal interval keeps its queue shorter than a manifest can be. So a payment waits for two
 //! debts at most, whatever is ahead of it. Each moment after their rounds and graces adds to the arrears, or is spent
 //! in a turn. The rotation goes on from one debt to the next, so liars have their turns once.
 //!
@@ -19,7 +19,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Committee, Time, ValidatorId};
 
 use super::deadline::Work;
 use super::reports::asking_time;
@@ -94,6 +94,8 @@ impl Arrears {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{BatchId, Digest};
+
     use super::*;
     use crate::ms;
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::*;
+use switchyard_types::{BatchId, Time, ValidatorId};
 
 use super::pool::Pool;
 use crate::tuning::{SYNC_MEMORY, SYNC_TIME_MAX};

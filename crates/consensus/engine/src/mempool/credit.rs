@@ -33,8 +33,8 @@ const BUSY_ORIGINS_MAX: usize = 8;
 const LEASE_BYTES: usize = 512 << 10;
 /// An origin then admits no more than fits a leader's pipeline, so one commit can serve the whole of a censored queue.
 const LEASES_PER_ORIGIN_MAX: usize = 8;
-/// Each lease that an origin has keeps so many free for others. Two busy members and their first stand-ins would otherwise
-/// take them all for a minute, and a third stand-in could carry only a part of its load.
+/// Each lease that an origin has keeps so many free for others. Two busy members and their first failover validators would otherwise
+/// take them all for a minute, and a third failover validator could carry only a part of its load.
 const KEPT_LEASES_PER_RANK: usize = 2;
 
 struct Lease {
@@ -193,7 +193,7 @@ mod tests {
     }
 
     #[test]
-    fn the_fourth_stand_in_of_a_minute_still_gets_room_and_no_room_is_leased_twice() {
+    fn the_fourth_failover_validator_of_a_minute_still_gets_room_and_no_room_is_leased_twice() {
         let (mut credit, id) = (Credit::new(Committee::new(49)), batch(0).id());
         credit.follow(FormatVersion::V5);
         let earn = |source| {

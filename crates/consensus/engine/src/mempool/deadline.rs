@@ -9,12 +9,12 @@
 
 use std::time::Duration;
 
+use switchyard_limits::Debt;
 use switchyard_protocol::Surety;
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::*;
+use switchyard_types::{BatchId, Committee, Digest, Proposal, Round, Time, ValidatorId};
 
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::peers::debt::Debt;
 use crate::tuning::{LATENESS_MEMORY, LEADER_SLACK, SUCCESSOR_SLACK, TICK, WITHHELD_SLACK};
 use crate::{Map, ms};
 
@@ -70,7 +70,7 @@ pub enum Excuse {
     None,
     /// It may have paused.
     Pause,
-    /// Its proposal waits for a batch that the origin may have given to it alone, or for pieces that relays kept back.
+    /// Its proposal waits for a batch that the origin may have given to it alone, or for shards that relays kept back.
     Fetch,
     /// The same under a steady leader, whose successor would have the same relays and origins.
     Detour,
@@ -162,12 +162,12 @@ impl Deadline {
         is_new
     }
 
-    /// True if `heir` takes over within the last leader's round. Its clocks then run on, or liars could take turns for ever.
-    pub fn pass_to(&mut self, now: Time, heir: ValidatorId, round: Round) -> bool {
-        if round != self.round || self.leader == Some(heir) {
+    /// True if `transferee` takes over within the last leader's round. Its clocks then run on, or liars could take turns for ever.
+    pub fn pass_to(&mut self, now: Time, transferee: ValidatorId, round: Round) -> bool {
+        if round != self.round || self.leader == Some(transferee) {
             return false;
         }
-        if let Some(last) = self.leader.replace(heir) {
+        if let Some(last) = self.leader.replace(transferee) {
             self.surety.lead_passes_from(now, last);
         }
         true

@@ -6,13 +6,16 @@
 
 use std::time::Duration;
 
+use switchyard_limits::Debt;
 use switchyard_types::limits::ID_LATE_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, AccountOrder, Action, BatchRef, Committee, Fate, Header, INSTITUTION_FENCES, MemberOrder,
+    PublicKey, Scope, Step, Submission, Time, Timestamp, ValidatorId,
+};
 
 use crate::Set;
-use crate::peers::debt::Debt;
 
-/// An honest door lets junk through only by a rare race.
+/// An honest admission queue lets junk through only by a rare race.
 const BURST_BYTES: usize = 2 << 20;
 const BYTES_PER_SECOND: f64 = 32e3;
 /// Longer than a validator keeps a batch of its own.
@@ -24,10 +27,10 @@ pub struct Rations {
     /// For each validator's junk.
     debts: Vec<Debt>,
     /// A block time that had been certified before any batch that an honest validator still keeps was made.
-    known_to_doors: Timestamp,
+    known_at_admission: Timestamp,
     /// The next such time, and since when it has been certified.
     next_known: (Timestamp, Time),
-    /// Until when an honest validator may keep a batch that passed its door under an account's old key,
+    /// Until when an honest validator may keep a batch that passed its admission queue under an account's old key,
     stale_account_keys: Vec<Time>,
     /// or under a validator's or an operator's,
     stale_member_keys: Time,
@@ -59,7 +62,7 @@ impl Rations {
         let debts = vec![Debt::default(); committee.numbers()];
         Self {
             debts,
-            known_to_doors: Timestamp(0),
+            known_at_admission: Timestamp(0),
             next_known: (Timestamp(0), Time(0)),
             stale_account_keys: vec![Time(0); KEY_RECORDS],
             stale_member_keys: Time(0),
@@ -103,7 +106,7 @@ impl Rations {
         }
     }
 
-    /// Whoever can change a key can make a submission lose the race from the door to the ledger, as often as it likes.
+    /// Whoever can change a key can make a submission lose the race from the admission queue to the ledger, as often as it likes.
     fn may_have_lost_its_key(&self, now: Time, submission: &Submission) -> bool {
         submission.content.action.actors().into_iter().any(|(actor, _)| match actor {
             Scope::Account(account) => now < self.stale_account_keys[key_record(account)],
@@ -114,7 +117,7 @@ impl Rations {
     /// What lapsed or lost its key while it waited is not its validator's fault.
     fn is_junk(&self, now: Time, submission: &Submission, fate: &Fate) -> bool {
         match fate {
-            Fate::Late => submission.content.last_time() < self.known_to_doors,
+            Fate::Late => submission.content.last_time() < self.known_at_admission,
             Fate::OtherGeneration => now >= self.stale_generation,
             Fate::Fenced => now >= self.stale_fences[fence_record(&submission.key)],
             Fate::Unauthorised => !self.may_have_lost_its_key(now, submission),
@@ -128,7 +131,7 @@ impl Rations {
         if let Some(header) = step.execution.headers.last()
             && now - self.next_known.1 > BATCH_AGE_MAX
         {
-            (self.known_to_doors, self.next_known) = (self.next_known.0, (header.time, now));
+            (self.known_at_admission, self.next_known) = (self.next_known.0, (header.time, now));
         }
         self.note_new_keys(now, step);
         if !step.execution.fates.iter().any(may_be_junk) {

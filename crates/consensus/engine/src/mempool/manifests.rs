@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use switchyard_crypto::HashDomain;
 use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
-use switchyard_types::*;
+use switchyard_types::{BatchId, BatchRef, Committee, Digest, Height, Time, ValidatorId, ValidatorSet};
 
 use super::reports::Count;
 use crate::tuning::LOOSE_LIFETIME;

@@ -8,6 +8,7 @@ pub mod deadline;
 mod junk;
 mod load;
 pub mod manifests;
+mod pacer;
 pub mod pool;
 pub mod quarantine;
 pub mod reports;
@@ -19,7 +20,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_types::limits::{BATCH_BYTES_MAX, PROPOSAL_BYTES_MAX};
-use switchyard_types::*;
+use switchyard_types::{
+    Batch, BatchId, BatchRef, Committee, Height, Proposal, Step, Time, Timestamp, ValidatorId, ValidatorSet,
+};
 
 use self::arrears::{Arrears, Owed};
 use self::checker::{Checker, Unchecked};
@@ -27,6 +30,7 @@ use self::deadline::{Deadline, Excuse, Pending, Work};
 use self::junk::Rations;
 use self::load::Load;
 use self::manifests::Manifests;
+use self::pacer::Pacer;
 use self::pool::{Arrival, Pool, Pooled, Queued};
 use self::quarantine::Quarantine;
 use self::reports::Reports;
@@ -35,12 +39,12 @@ use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{
     BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, LATENESS_MEMORY, LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER,
 };
-use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Heartbeat, Holdings, Overdue, Request};
+use crate::wire::{BatchNumber, DISPERSED_BYTES_MIN, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
-/// About 200,000 transfers a second. Four cores check that many, and they take half of a dealer's gigabit line.
-const DEALING_BYTES_PER_SECOND_MIN: f64 = 30e6;
+/// About 200,000 transfers a second. Four cores check that many, and they take half of a disperser's gigabit uplink.
+const DISPERSAL_BYTES_PER_SECOND_MIN: f64 = 30e6;
 /// Every origin takes its spare bytes at once when a flood begins. So they are its part of half an idle network's pipeline:
 /// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second.
 const OWN_SPARE_PARTS: f64 = 32.0;
@@ -86,8 +90,8 @@ pub struct Progress {
     pub is_held_up: bool,
     /// Most validators are short of processor time.
     pub is_strained: bool,
-    /// Relays have lately left this validator short of the leader's pieces.
-    pub lacks_pieces: bool,
+    /// Relays have lately left this validator short of the leader's shards.
+    pub lacks_shards: bool,
     /// The protocol keeps its leader.
     pub is_steady: bool,
     /// The batches that proposals are waiting for, each with whether the leader itself should have sent it.
@@ -115,6 +119,7 @@ pub struct Mempool {
     /// When this validator's clients last sent far more than usual, in more than one batch.
     surged: Option<Time>,
     head_start_bytes: usize,
+    pacer: Pacer,
     /// Since when this validator has always had a late batch, if it was sending little then.
     passed_over: Option<Time>,
     rations: Rations,
@@ -139,6 +144,7 @@ impl Mempool {
             detour: Duration::ZERO,
             surged: None,
             head_start_bytes: 0,
+            pacer: Pacer::default(),
             passed_over: None,
             rations: Rations::new(committee),
             load: Load::default(),
@@ -168,8 +174,8 @@ impl Mempool {
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
         Room {
             bytes: bytes.min(self.pool.own_room_bytes()),
-            window_bytes: window.saturating_sub(used),
-            line_bytes: usize::MAX,
+            window_bytes: if self.pacer.is_due(now) { window.saturating_sub(used) } else { 0 },
+            uplink_bytes: usize::MAX,
         }
     }
 
@@ -177,23 +183,34 @@ impl Mempool {
         self.pool.queue(origin).map(|queued| queued.id.bytes as usize).sum()
     }
 
+    /// Whether all of this validator's batches are about as young as a commit takes.
+    fn is_prompt(&self, outlook: &Outlook) -> bool {
+        let age_max = outlook.trip + outlook.round_trip + QUEUEING_MAX;
+        self.pool.queue(self.me).next().is_some_and(|oldest| outlook.now - oldest.since < age_max)
+    }
+
+    /// Call it for each of this validator's own batches that it disperses.
+    pub fn note_dispersed(&mut self, outlook: &Outlook, id: BatchId) {
+        self.pacer.charge(outlook.now, id.bytes as usize, self.is_prompt(outlook));
+        self.pool.get_mut(id).into_iter().for_each(|held| held.dispersed_by = Some(self.me));
+    }
+
     /// Call it every tick, with the `proposed` batches. The head start grows only if nothing is late yet, and this machine
-    /// and its line `have_room`. Only large batches count towards it, since no other origin sees small ones coming.
+    /// and its uplink `have_room`. Only large batches count towards it, since no other origin sees small ones coming.
     pub fn review_head_start(
         &mut self,
         outlook: &Outlook,
         proposed: impl Iterator<Item = BatchRef>,
         have_room: bool,
     ) {
-        let own = || self.pool.queue(self.me);
-        let large = own().map(|queued| queued.id.bytes as usize).filter(|bytes| *bytes >= DEALT_BYTES_MIN);
+        let own = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize);
+        let large = own.filter(|bytes| *bytes >= DISPERSED_BYTES_MIN);
         let wanted = HEAD_START_GAIN * large.sum::<usize>();
         let (now, commit_time) = (outlook.now, outlook.trip + outlook.round_trip);
-        let is_prompt = own().next().is_some_and(|oldest| now - oldest.since < commit_time + QUEUEING_MAX);
         let full_bytes = HEAD_START_BYTES.max(self.load.peak_bytes(2 * commit_time) as usize);
         let bytes_max = if wanted == 0 || self.own_window.is_narrowed(now) || self.is_rush(proposed) {
             0
-        } else if have_room && is_prompt && !self.is_congested(now) {
+        } else if have_room && self.is_prompt(outlook) && !self.is_congested(now) {
             full_bytes
         } else {
             self.head_start_bytes
@@ -247,10 +264,10 @@ impl Mempool {
         pinned_bytes + BATCH_BYTES_MAX > self.pipeline_bytes()
     }
 
-    /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,
+    /// How fast a leader may disperse. A backlog thus leaves in small proposals that follow each other through the wires,
     /// the checks and the ledger, where one large one would pass each stage whole, and overflow the queues.
-    pub fn dealing_bytes_per_second(&self) -> f64 {
-        DEALING_BYTES_PER_SECOND_MIN + self.pipeline.bytes(0, None) as f64 / BURST_MEMORY.as_secs_f64()
+    pub fn dispersal_bytes_per_second(&self) -> f64 {
+        DISPERSAL_BYTES_PER_SECOND_MIN + self.pipeline.bytes(0, None) as f64 / BURST_MEMORY.as_secs_f64()
     }
 
     pub fn own_batch(&self, id: BatchId) -> Option<&Pooled> {
@@ -301,7 +318,7 @@ impl Mempool {
                 self.pool.mark_newest_available(named);
                 // So many hold it that it need not go with its proposal.
                 let large = self.pool.get_mut(named.id).filter(|_| named.id.bytes > SLOW_BODY_BYTES);
-                large.into_iter().for_each(|held| held.dealt_by = Some(named.source));
+                large.into_iter().for_each(|held| held.dispersed_by = Some(named.source));
             }
             self.pool.sort_in(named, number);
         }
@@ -309,37 +326,43 @@ impl Mempool {
     }
 
     /// The batches for a proposal whose ancestors have `taken` theirs, beside `pinned_bytes` under way. A leader that
-    /// carries them gives the bytes that it has time for `dealing`. They cannot be withheld then, so no quarantine applies.
-    pub fn select(&self, taken: Set<BatchId>, pinned_bytes: usize, dealing: Option<usize>) -> Vec<BatchRef> {
+    /// carries them gives the bytes that it has time for `dispersal`. They cannot be withheld then, so no quarantine applies.
+    pub fn select(
+        &self,
+        taken: Set<BatchId>,
+        pinned_bytes: usize,
+        dispersal: Option<usize>,
+    ) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
-        let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(2 * bytes + BATCH_BYTES_MAX));
+        let room_bytes = dispersal.map_or(room_bytes, |bytes| room_bytes.min(2 * bytes + BATCH_BYTES_MAX));
         // The leader's own batches need no check here, and would take the whole processor from those that wait for one.
         let own_turn_max = self.checker.backlog_turn().unwrap_or(u64::MAX);
         let mut selected = self.pool.select(taken, room_bytes, |origin, queued| {
             let is_kept_out = self.quarantine.applies(origin, queued.id, queued.since) && !queued.available;
-            (!is_kept_out || dealing.is_some()) && (origin != self.me || queued.turn <= own_turn_max)
+            (!is_kept_out || dispersal.is_some()) && (origin != self.me || queued.turn <= own_turn_max)
         });
-        let mut left_bytes = dealing.unwrap_or(usize::MAX).max(1);
+        let mut left_bytes = dispersal.unwrap_or(usize::MAX).max(1);
         selected.retain(|batch| {
             let has_time = left_bytes > 0;
-            left_bytes = left_bytes.saturating_sub(self.dealing_bytes(batch));
+            left_bytes = left_bytes.saturating_sub(self.dispersal_bytes(batch));
             has_time
         });
         selected
     }
 
-    /// Whether a batch that `origin` deals can be taken to reach everybody. A withholder may have accomplices, so while
+    /// Whether a batch that `origin` disperses can be taken to reach everybody. A withholder may have accomplices, so while
     /// one is known only the busy origins are believed, whose batches would be too much for the leader.
-    pub fn trusts_dealing(&self, now: Time, origin: ValidatorId) -> bool {
+    pub fn trusts_dispersal(&self, now: Time, origin: ValidatorId) -> bool {
         !self.quarantine.holds(now, origin)
             && (!self.quarantine.holds_anybody(now) || self.pool.credit.is_busy(origin))
     }
 
-    /// The batches that must go with a leader's `proposal`: all but those that a trusted origin has dealt.
+    /// The batches that must go with a leader's `proposal`: all but those that a trusted origin has dispersed.
     pub fn to_carry(&self, now: Time, proposal: &Proposal) -> Vec<Batch> {
         let held = proposal.batches.iter().filter_map(|named| Some((named.source, self.pool.get(named.id)?)));
-        let carried =
-            held.filter(|&(source, held)| held.dealt_by != Some(source) || !self.trusts_dealing(now, source));
+        let carried = held.filter(|&(source, held)| {
+            held.dispersed_by != Some(source) || !self.trusts_dispersal(now, source)
+        });
         carried.map(|(_, held)| held.batch.clone()).collect()
     }
 
@@ -350,10 +373,11 @@ impl Mempool {
         self.load.skip(BURST_MEMORY);
     }
 
-    /// What `batch` takes of a leader's time for dealing. One that its origin has dealt has yet to pass only the ledger.
-    pub fn dealing_bytes(&self, batch: &BatchRef) -> usize {
-        let is_dealt = self.pool.get(batch.id).is_some_and(|held| held.dealt_by == Some(batch.source));
-        batch.id.bytes as usize / if is_dealt { 2 } else { 1 }
+    /// What `batch` takes of a leader's time for dispersal. One that its origin has dispersed has yet to pass only the ledger.
+    pub fn dispersal_bytes(&self, batch: &BatchRef) -> usize {
+        let is_dispersed =
+            self.pool.get(batch.id).is_some_and(|held| held.dispersed_by == Some(batch.source));
+        batch.id.bytes as usize / if is_dispersed { 2 } else { 1 }
     }
 
     /// Drops the batches that `step` has used, and returns those that had to be fetched. It was proposed `age` ago.
@@ -478,8 +502,13 @@ impl Mempool {
     }
 
     /// What a leader should ask of each validator.
-    pub fn asks(&mut self, outlook: &Outlook, answer_time: Duration) -> BTreeMap<ValidatorId, Vec<BatchId>> {
-        self.reports.asks((outlook, answer_time), |batch, available| {
+    pub fn asks(
+        &mut self,
+        outlook: &Outlook,
+        answer_time: Duration,
+        allow_stages: bool,
+    ) -> BTreeMap<ValidatorId, Vec<BatchId>> {
+        self.reports.asks((outlook, answer_time, allow_stages), |batch, available| {
             let is_eligible = available || !self.quarantine.applies(batch.source, batch.id, outlook.now);
             is_eligible && self.pool.is_lacking(batch)
         })
@@ -536,7 +565,7 @@ impl Mempool {
             Excuse::Busy
         } else if progress.awaited.iter().any(is_kept_back) {
             Excuse::None
-        } else if progress.lacks_pieces || progress.awaited.iter().any(|(_, is_leaders)| !is_leaders) {
+        } else if progress.lacks_shards || progress.awaited.iter().any(|(_, is_leaders)| !is_leaders) {
             if progress.is_steady { Excuse::Detour } else { Excuse::Fetch }
         } else {
             Excuse::Pause

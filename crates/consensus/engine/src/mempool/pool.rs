@@ -9,7 +9,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeSet, VecDeque};
 
 use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
-use switchyard_types::*;
+use switchyard_types::{Batch, BatchId, BatchRef, Committee, Height, Time, ValidatorId, ValidatorSet};
 
 use super::credit::Credit;
 use super::manifests;
@@ -32,13 +32,13 @@ pub struct Pooled {
     pub checked: bool,
     /// Whose queues it is in. A liar that copies a batch cannot keep it out of its true origin's queue.
     pub origins: ValidatorSet,
-    /// An origin that has dealt the batch, so that everybody should have it.
-    pub dealt_by: Option<ValidatorId>,
+    /// An origin that has dispersed the batch, so that everybody should have it.
+    pub dispersed_by: Option<ValidatorId>,
     /// The last that a sender gave it, for a leader that fetches it.
     pub number: BatchNumber,
-    /// Those that have asked this validator for it as their leader, and when it dealt the batch for them.
+    /// Those that have asked this validator for it as their leader, and when it dispersed the batch for them.
     pub askers: ValidatorSet,
-    pub redealt: Option<Time>,
+    pub redispersed: Option<Time>,
     refreshed: Time,
     /// It is worked out only while the clocks differ.
     clock_needs: OnceCell<ClockNeeds>,
@@ -245,10 +245,10 @@ impl Pool {
             batch,
             checked: self.vouched.contains(&id),
             origins: ValidatorSet::default(),
-            dealt_by: None,
+            dispersed_by: None,
             number: BatchNumber::default(),
             askers: ValidatorSet::default(),
-            redealt: None,
+            redispersed: None,
             refreshed: now,
             clock_needs: OnceCell::new(),
         };

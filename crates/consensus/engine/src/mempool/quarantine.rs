@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
+use switchyard_limits::Debt;
 use switchyard_protocol::Probation;
-use switchyard_types::*;
+use switchyard_types::{BatchId, Committee, Time, ValidatorId, ValidatorSet};
 
 use super::pool::{Pool, Queued};
-use crate::peers::debt::Debt;
 use crate::peers::heartbeat_interval;
 use crate::tuning::{
     LINK_SETTLED, LOOSE_LIFETIME, TICK, UNAVAILABLE_AGE, WITHHOLDER_MEMORY_FIRST, WITHHOLDER_MEMORY_MAX,

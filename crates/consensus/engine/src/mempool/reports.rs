@@ -14,7 +14,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{
+    BatchId, BatchRef, Committee, Digest, Height, Time, Timestamp, ValidatorId, ValidatorSet,
+};
 
 use super::Outlook;
 use super::manifests::Manifests;
@@ -31,7 +33,7 @@ const ALL_REPORTS_MAX: usize = 16 << 10;
 const HEARTBEATS_PER_SHIFT: u32 = 8;
 /// The leader first asks only so many for a batch, since each of them sends all of it.
 const FIRST_ASKS: usize = 3;
-/// For a larger batch it asks one holder, then those few, and only then more than can lie. A leader whose line is late
+/// For a larger batch it asks one holder, then those few, and only then more than can lie. A leader whose uplink is late
 /// lacks many such batches, and all those copies would keep it late.
 const COPIED_BYTES_MAX: u32 = 16 << 10;
 
@@ -232,10 +234,11 @@ impl Reports {
             .map(|(_, digest, manifest)| (digest, manifest))
     }
 
-    /// What a leader should ask of each validator. An honest holder's answer comes within `answer_time`.
+    /// What a leader should ask of each validator. An honest holder's answer comes within `answer_time`. It asks in stages
+    /// only if all followers `allow_stages`, which those of wire version 8 do not.
     pub fn asks(
         &mut self,
-        (outlook, answer_time): (&Outlook, Duration),
+        (outlook, answer_time, allow_stages): (&Outlook, Duration, bool),
         is_wanted: impl Fn(BatchRef, bool) -> bool,
     ) -> BTreeMap<ValidatorId, Vec<BatchId>> {
         let mut asks = BTreeMap::<_, Vec<_>>::new();
@@ -254,15 +257,14 @@ impl Reports {
         };
         for (batch, count) in lacking {
             let (asked, since) = self.asked.entry(batch.id).or_insert((ValidatorSet::default(), outlook.now));
+            if outlook.now - *since >= answer_time * 3 {
+                (*asked, *since) = (ValidatorSet::default(), outlook.now);
+            }
             let most = match outlook.now - *since {
-                _ if batch.id.bytes <= COPIED_BYTES_MAX => usize::MAX,
+                _ if batch.id.bytes <= COPIED_BYTES_MAX || !allow_stages => usize::MAX,
                 waited if waited < answer_time => 1,
                 waited if waited < answer_time * 2 => FIRST_ASKS,
-                waited if waited < answer_time * 3 => usize::MAX,
-                _ => {
-                    (*asked, *since) = (ValidatorSet::default(), outlook.now);
-                    1
-                }
+                _ => usize::MAX,
             };
             ask(batch, count, asked, most);
         }
@@ -312,6 +314,8 @@ impl Reports {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::Batch;
+
     use super::*;
 
     #[test]
@@ -335,7 +339,7 @@ mod tests {
                     quorum: 33,
                     liars_max: 16,
                 };
-                let asked = reports.asks((&outlook, answer_time), |_, _| true).len();
+                let asked = reports.asks((&outlook, answer_time, true), |_, _| true).len();
                 reports.forget_asks();
                 asked
             })

@@ -1,5 +1,7 @@
 //! One validator of four, with the others' heartbeats written by hand.
 
+use switchyard_types::{Digest, ProposalContent, Round, Sequence};
+
 use super::deadline::Missed;
 use super::*;
 use crate::tuning::{LEADER_SLACK, TICK};
@@ -33,7 +35,7 @@ fn idle() -> Progress {
         ready_bytes: 0,
         is_held_up: false,
         is_strained: false,
-        lacks_pieces: false,
+        lacks_shards: false,
         is_steady: true,
         awaited: Vec::new(),
         block_due_after: None,
@@ -171,11 +173,11 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     quarantine(&mut leader, LIAR);
     (0..7).for_each(|number| _ = hold(&mut leader, LIAR, batch(number, BATCH_BYTES_MAX)));
     hear(&mut leader, &[ORIGIN, OTHER], named, false);
-    assert!(leader.asks(&outlook(Time(0)), ANSWER_TIME).is_empty());
+    assert!(leader.asks(&outlook(Time(0)), ANSWER_TIME, true).is_empty());
 
     // The follower has also heard the liar, which tells the leader nothing.
     hear(&mut leader, &[ORIGIN, OTHER], named, true);
-    let asks = [Time(0), Time(0) + ANSWER_TIME].map(|now| leader.asks(&outlook(now), ANSWER_TIME));
+    let asks = [Time(0), Time(0) + ANSWER_TIME].map(|now| leader.asks(&outlook(now), ANSWER_TIME, true));
     let mut asked = Vec::from_iter(asks.into_iter().flat_map(BTreeMap::into_keys));
     asked.sort();
     assert_eq!(asked, [ORIGIN, OTHER]);
@@ -417,7 +419,7 @@ fn whatever_a_manifest_makes_owed_the_leader_fetches_and_proposes_despite_a_riva
     assert!([ORIGIN, OTHER].iter().all(|&holder| asked.contains(&(holder, request.clone()))));
     leader.take_manifest(LIAR, follower.manifests().get(LIAR, holdings[0].manifest).unwrap().clone(), None);
     leader.take_manifest(LIAR, vec![batch(999, 100).id()], Some(Time(0)));
-    assert_eq!(Vec::from_iter(leader.asks(&now, ANSWER_TIME).values().map(Vec::len)), [500, 500]);
+    assert_eq!(Vec::from_iter(leader.asks(&now, ANSWER_TIME, true).values().map(Vec::len)), [500, 500]);
     for batch in &batches {
         assert!(leader.add_reported(&now, batch, OTHER, FIRST));
         leader.pool.get_mut(batch.id()).unwrap().checked = true;
@@ -462,7 +464,10 @@ fn a_leader_asks_once_for_a_batch_that_a_manifest_repeats() {
     let (mut leader, batches) = (mempool(), vec![batch(0, 100); 500]);
     hear_holdings(&mut leader, &[ORIGIN, OTHER], &holdings_of(&mut mempool(), &batches));
     leader.take_manifest(LIAR, batches.iter().map(Batch::id).collect(), None);
-    assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0)), ANSWER_TIME).values().map(Vec::len)), [1, 1]);
+    assert_eq!(
+        Vec::from_iter(leader.asks(&outlook(Time(0)), ANSWER_TIME, true).values().map(Vec::len)),
+        [1, 1]
+    );
 }
 
 /// When work is first overdue, if the liar lists one queue in a new manifest `every` so many ticks.
@@ -489,12 +494,12 @@ fn manifests_that_change_before_a_leader_can_fetch_them_make_nothing_overdue() {
 }
 
 #[test]
-fn missing_pieces_give_a_leader_one_fetch_more_and_no_longer() {
-    let missed_after = |lacks_pieces| {
+fn missing_shards_give_a_leader_one_fetch_more_and_no_longer() {
+    let missed_after = |lacks_shards| {
         let mut follower = mempool();
         let named = hold(&mut follower, ORIGIN, batch(0, 100));
         hear(&mut follower, &[ORIGIN, OTHER, LIAR], named, true);
-        time_until(|now| follower.is_neglected(&outlook(now), &Progress { lacks_pieces, ..idle() }))
+        time_until(|now| follower.is_neglected(&outlook(now), &Progress { lacks_shards, ..idle() }))
     };
     assert_eq!((missed_after(false), missed_after(true)), (Some(ms(500)), Some(ms(650))));
 }
@@ -547,4 +552,18 @@ fn each_change_of_view_under_load_doubles_the_next_leaders_time_until_they_have_
         assert!(patience > (usual - 2 * TICK) * factor && patience <= usual * factor, "{patience:?}");
     }
     assert_eq!(missed_after(3, ms(10_000)), usual);
+}
+
+/// A known issue. Nothing tells such liars from the first moment of a rush.
+#[test]
+#[should_panic(expected = "the liars have cost it its head start")]
+fn five_liars_that_each_keep_a_batch_waiting_leave_an_honest_origin_its_head_start() {
+    let head_start = |liars: u16| {
+        let mut mempool = Mempool::new(ME, Committee::new(49), SHARE_BYTES, 1);
+        (0..=liars).for_each(|origin| _ = hold(&mut mempool, ValidatorId(origin), batch(origin, 100_000)));
+        mempool.review_head_start(&outlook(Time(0)), std::iter::empty(), true);
+        mempool.head_start_bytes
+    };
+    assert_eq!(head_start(0), HEAD_START_GAIN * 100_000);
+    assert_eq!(head_start(5), head_start(0), "the liars have cost it its head start");
 }

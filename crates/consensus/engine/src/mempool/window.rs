@@ -2,7 +2,7 @@
 //!
 //! 1. A window grows to the most that has been committed in a second, or in two commit times if that is longer.
 //! 2. It shrinks only for a *standing queue*: batches stay late, and this validator has a backlog of its own, at its
-//!    verifiers, its ledger or its line. It then holds what is committed in the time that a batch should take.
+//!    verifiers, its ledger or its uplink. It then holds what is committed in the time that a batch should take.
 //! 3. Lateness without such a backlog comes from liars or losses, and taking less would only commit less. So it counts
 //!    only beyond [`UNEXPLAINED_MAX`], in case the backlog is on other machines.
 //!
@@ -24,7 +24,7 @@ pub struct Sample {
     pub stay_max: Duration,
     /// How much longer than they should batches are waiting.
     pub lateness: Duration,
-    /// Whether work has lately queued on this machine or on its line.
+    /// Whether work has lately queued on this machine or on its uplink.
     pub has_backlog: bool,
 }
 

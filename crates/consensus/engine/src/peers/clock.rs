@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
-use switchyard_types::*;
+use switchyard_types::{Committee, FaultModel, Glance, Header, SubmissionId, Time, Timestamp};
 
 use super::bounds::Bounds;
 use super::deadlines::{Deadline, Deadlines};
@@ -31,7 +31,7 @@ use super::ranked;
 use crate::ClockWait;
 use crate::tuning::{
     CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, CLOCKS_AGREE_AT_VOTE,
-    CLOCKS_SHARED_AFTER, CREEP_ALLOWED, CREEP_PROPOSED, CreepPace, FUTURE_STALL_MAX, PAUSE_MIN,
+    CLOCKS_SHARED_AFTER, CREEP_ALLOWED, CREEP_PROPOSED, CreepRate, FUTURE_STALL_MAX, PAUSE_MIN,
     RELEASES_FIRST, TIME_AHEAD_MAX, TIME_BEHIND_MAX, TIME_STEP_MAX,
 };
 
@@ -66,14 +66,15 @@ enum Stage {
 
 /// A time that runs on from the newest block, more slowly than real time. No block makes it run faster.
 struct Creep {
-    pace: &'static CreepPace,
+    intervals: &'static CreepRate,
     time: Timestamp,
     at: Time,
 }
 
 impl Creep {
     fn time(&self, now: Time, newest_block: Timestamp) -> Timestamp {
-        (self.time + (now - self.at).mul_f64(self.pace.speed)).min(newest_block + self.pace.lead_max)
+        (self.time + (now - self.at).mul_f64(self.intervals.speed))
+            .min(newest_block + self.intervals.lead_max)
     }
 
     fn note_block(&mut self, now: Time, [before, newest]: [Timestamp; 2]) {
@@ -123,8 +124,11 @@ pub(super) fn is_past(from: i64, to: i64, span: Duration) -> bool {
 impl Clock {
     pub fn new(now: Time, own: i64) -> Self {
         let (stage, newest_block) = (Stage::Alone, Timestamp(0));
-        let [proposed, allowed] =
-            [&CREEP_PROPOSED, &CREEP_ALLOWED].map(|pace| Creep { pace, time: newest_block, at: now });
+        let [proposed, allowed] = [&CREEP_PROPOSED, &CREEP_ALLOWED].map(|intervals| Creep {
+            intervals,
+            time: newest_block,
+            at: now,
+        });
         Self {
             median: own,
             trusted: own,

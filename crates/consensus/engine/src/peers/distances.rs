@@ -8,7 +8,7 @@ use std::time::Duration;
 use switchyard_crypto::HashDomain;
 use switchyard_protocol::Distance;
 use switchyard_types::limits::VALIDATORS_PER_GROUP;
-use switchyard_types::*;
+use switchyard_types::{Committee, Time, ValidatorId};
 
 use crate::tuning::{DISTANCE_FORGETTING, PING_INTERVAL};
 use crate::wire::Ping;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Time, ValidatorId, ValidatorSet};
 
 use super::{Peers, heartbeat_interval};
 use crate::tuning::DISTANCE_ALLOWED;

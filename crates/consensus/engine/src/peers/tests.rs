@@ -14,23 +14,23 @@ impl Watch {
         let mut peers = Peers::new(Time(0), ValidatorId(0), Committee::new(4), Timestamp(0), 1);
         peers.set_link(Time(0), PEER, true);
         let mut watch = Self { now: Time(0), peers };
-        assert_eq!(watch.beat(true), Standing::Fit);
+        assert_eq!(watch.beat(true), Fitness::Fit);
         watch
     }
 
-    fn beat(&mut self, voting: bool) -> Standing {
+    fn beat(&mut self, voting: bool) -> Fitness {
         self.now = self.now + HEARTBEAT_STEP;
         let heartbeat = Heartbeat { voting, echo: Some(self.now), ..Heartbeat::default() };
         self.peers.hear(self.now, PEER);
         self.peers.take_heartbeat(self.now, PEER, &heartbeat, heartbeat.position);
-        self.peers.standing(self.now, PEER)
+        self.peers.fitness(self.now, PEER)
     }
 
     /// The peer does not vote for one heartbeat. Returns how long it is unfit.
     fn lapse(&mut self) -> Duration {
-        assert_eq!(self.beat(false), Standing::Unfit);
+        assert_eq!(self.beat(false), Fitness::Unfit);
         let since = self.now;
-        while self.beat(true) == Standing::Unfit {}
+        while self.beat(true) == Fitness::Unfit {}
         self.now - since
     }
 }
@@ -72,4 +72,13 @@ fn a_peer_that_restarts_is_fit_as_soon_as_it_votes() {
         watch.peers.set_link(watch.now, PEER, true);
         assert_eq!(watch.lapse(), HEARTBEAT_STEP);
     }
+}
+
+#[test]
+fn a_freeze_of_this_validator_is_no_silence_of_its_peers() {
+    let Watch { now, mut peers } = Watch::new();
+    let thawed = now + ms(3000);
+    peers.thaw(thawed, ms(3000));
+    assert!(peers.is_live(thawed, PEER));
+    assert!(!peers.is_live(thawed + ms(1000), PEER));
 }

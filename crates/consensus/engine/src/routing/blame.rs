@@ -1,24 +1,24 @@
-//! Finds the relays that keep pieces back, and benches them.
+//! Finds the relays that keep shards back, and benches them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_protocol::Probation;
-use switchyard_types::*;
+use switchyard_types::{Committee, Time, ValidatorId, ValidatorSet};
 
 use crate::peers::ranked;
 use crate::tuning::{BLAME_MEMORY, RELAY_BENCH_FIRST, RELAY_BENCH_MAX};
 use crate::wire::Plan;
 
 /// A relay is blamed if it passes on less than this share of what the better ones do. A third of all relays that stay
-/// just above it cost fewer pieces than a reserve has.
+/// just above it cost fewer shards than a reserve has.
 const SHARE_MIN: f32 = 0.7;
-/// At least so much of a record is left after each parcel, however long ago the last one was.
+/// At least so much of a record is left after each payload, however long ago the last one was.
 const KEPT_MIN: f32 = 0.875;
-/// A record starts with so many pieces that came, so that one lost packet gets nobody blamed.
-const PIECES_CREDITED: f32 = 4.0;
+/// A record starts with so many shards that came, so that one lost packet gets nobody blamed.
+const SHARDS_CREDITED: f32 = 4.0;
 
-/// Of a relay's pieces: those that came in time, and those that the other relay on their way would have let through.
+/// Of a relay's shards: those that came in time, and those that the other relay on their way would have let through.
 #[derive(Clone, Copy, Default)]
 struct Record {
     came: f32,
@@ -27,7 +27,7 @@ struct Record {
 
 impl Record {
     fn share(self) -> f32 {
-        ((self.came + PIECES_CREDITED) / (self.due + PIECES_CREDITED)).min(1.0)
+        ((self.came + SHARDS_CREDITED) / (self.due + SHARDS_CREDITED)).min(1.0)
     }
 }
 
@@ -39,13 +39,13 @@ pub struct Misses {
 }
 
 impl Misses {
-    /// Takes each piece's dealer and relay, and whether it came. A missing one counts against either only as far as the other is reliable.
+    /// Takes each shard's disperser and relay, and whether it came. A missing one counts against either only as far as the other is reliable.
     pub fn note(&mut self, now: Time, routes: &[([ValidatorId; 2], bool)]) {
         let share = |relay| self.records.get(&relay).copied().unwrap_or_default().share();
         let mut counts = BTreeMap::<_, Record>::new();
         for run in routes.chunk_by(|one, next| one.0 == next.0) {
-            let ([dealer, relay], came) = (run[0].0, run.iter().filter(|(_, came)| *came).count());
-            for (one, other) in [(dealer, relay), (relay, dealer)] {
+            let ([disperser, relay], came) = (run[0].0, run.iter().filter(|(_, came)| *came).count());
+            for (one, other) in [(disperser, relay), (relay, disperser)] {
                 let count = counts.entry(one).or_default();
                 count.came += came as f32;
                 count.due += run.len() as f32 * if one == other { 1.0 } else { share(other) };
@@ -61,7 +61,7 @@ impl Misses {
 
     /// One that has been benched starts afresh when it serves again.
     pub fn keep_relays_of(&mut self, plan: &Plan) {
-        let relays: ValidatorSet = plan.circles.iter().flat_map(|its| its.relays.iter().copied()).collect();
+        let relays: ValidatorSet = plan.groups.iter().flat_map(|its| its.relays.iter().copied()).collect();
         self.records.retain(|&relay, _| relays.contains(relay));
     }
 
@@ -105,7 +105,7 @@ impl Bench {
         self.blame[from.index()] = blamed;
     }
 
-    /// Benches each relay that most of its own circle blame, and each dealer that more blame than can lie. Other relays
+    /// Benches each relay that most of its own group blame, and each disperser that more blame than can lie. Other relays
     /// serve no far validator, so such blame of them proves nothing. This validator's `own` blame counts like a peer's.
     pub fn review(&mut self, now: Time, plan: &Plan, own: ValidatorSet) {
         let blaming: Vec<_> = self
@@ -117,9 +117,9 @@ impl Bench {
         if blaming.is_empty() {
             return;
         }
-        for (place, circle) in plan.circles.iter().enumerate() {
-            let members: ValidatorSet = circle.members().collect();
-            for &relay in &circle.relays {
+        for (place, group) in plan.groups.iter().enumerate() {
+            let members: ValidatorSet = group.members().collect();
+            for &relay in &group.relays {
                 let accusers =
                     blaming.iter().filter(|(_, its)| its.contains(relay)).map(|(accuser, _)| *accuser);
                 let all = accusers.clone().count() + usize::from(own.contains(relay));

@@ -1,13 +1,13 @@
-//! Unchecked pieces that have overtaken their plan or their cover.
+//! Unchecked shards that have overtaken their plan or their cover.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use switchyard_types::ValidatorId;
-use switchyard_types::link::PIECE_FRAME_BYTES;
+use switchyard_types::link::SHARD_FRAME_BYTES;
 
-use crate::budget::PIECES_EARLY_BYTES_MAX;
-use crate::wire::{Label, PieceFrame};
+use crate::budget::SHARDS_EARLY_BYTES_MAX;
+use crate::wire::{Label, ShardFrame};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Awaited {
@@ -26,25 +26,25 @@ struct Waiting {
 #[derive(Default)]
 pub struct Early {
     /// Oldest first. Each counts as a full one, which keeps the list short.
-    pieces: Vec<Waiting>,
+    shards: Vec<Waiting>,
     count_of: BTreeMap<ValidatorId, usize>,
 }
 
 impl Early {
     /// Whoever has sent the most makes room, so a liar pushes out only its own.
-    pub fn keep(&mut self, from: ValidatorId, piece: &PieceFrame, awaited: Awaited) {
+    pub fn keep(&mut self, from: ValidatorId, shard: &ShardFrame, awaited: Awaited) {
         *self.count_of.entry(from).or_default() += 1;
-        self.pieces.push(Waiting {
+        self.shards.push(Waiting {
             from,
-            label: piece.label,
+            label: shard.label,
             awaited,
-            frame: Bytes::copy_from_slice(piece.frame),
+            frame: Bytes::copy_from_slice(shard.frame),
         });
-        if self.bytes() > PIECES_EARLY_BYTES_MAX {
+        if self.bytes() > SHARDS_EARLY_BYTES_MAX {
             let (greediest, count) =
                 self.count_of.iter_mut().max_by_key(|(_, count)| **count).expect("some are kept");
-            let oldest = self.pieces.iter().position(|piece| piece.from == *greediest);
-            self.pieces.remove(oldest.expect("it has one"));
+            let oldest = self.shards.iter().position(|shard| shard.from == *greediest);
+            self.shards.remove(oldest.expect("it has one"));
             *count -= 1;
         }
     }
@@ -55,7 +55,7 @@ impl Early {
         &mut self,
         has_come: impl Fn(&Label, Awaited) -> bool,
     ) -> impl Iterator<Item = (ValidatorId, Bytes)> {
-        self.pieces.extract_if(.., move |piece| has_come(&piece.label, piece.awaited)).map(
+        self.shards.extract_if(.., move |shard| has_come(&shard.label, shard.awaited)).map(
             |Waiting { from, frame, .. }| {
                 *self.count_of.entry(from).or_default() -= 1;
                 (from, frame)
@@ -64,10 +64,10 @@ impl Early {
     }
 
     pub fn count(&self, label: &Label) -> usize {
-        self.pieces.iter().filter(|piece| piece.label == *label).count()
+        self.shards.iter().filter(|shard| shard.label == *label).count()
     }
 
     pub fn bytes(&self) -> usize {
-        self.pieces.len() * PIECE_FRAME_BYTES
+        self.shards.len() * SHARD_FRAME_BYTES
     }
 }

@@ -1,16 +1,16 @@
 //! How proposals, large batches and votes travel, at a cost that does not rise when things go wrong.
 //!
-//! An *author* is a steady leader, or the origin of a large batch. It groups the validators into *circles* of
+//! An *author* is a steady leader, or the origin of a large batch. It groups the validators into *relay groups* of
 //! neighbours, and tells everybody in a [`Plan`]. Each author has its own, so a change of leader stops no origin.
 //!
-//! - A large batch is one [`Parcel`], and so is a proposal with its other batches. The author cuts it into coded
-//!   pieces, and deals them out among its own neighbours. Each of those passes its pieces to the others at home, and to
-//!   one relay in every other circle, which passes them on there. Any large enough set of pieces rebuilds the parcel.
-//! - A vote goes to one relay in each of the leader's circles, which changes with every proposal and hands on the whole quorum.
+//! - A large batch is one [`Payload`], and so is a proposal with its other batches. The author cuts it into coded
+//!   shards, and disperses them among its own neighbours. Each of those passes its shards to the others at home, and to
+//!   one relay in every other group, which passes them on there. Any large enough set of shards rebuilds the payload.
+//! - A vote goes to one relay in each of the leader's groups, which changes with every proposal and hands on the whole quorum.
 //!   If one fails, the next proposal's quorum serves as well.
 //!
-//! Relays that fail are made up for in three steps. A circle's other relays [draw on a reserve](held) of pieces. A validator that is
-//! still short [asks its peers](mending). And if more are short than can lie, the author deals *flat*: each piece goes to one
+//! Relays that fail are made up for in three steps. A group's other relays [draw on a reserve](held) of shards. A validator that is
+//! still short [asks its peers](mending). And if more are short than can lie, the author disperses *flat*: each shard goes to one
 //! validator, which sends it to all. That takes detours and half as many bytes again, but no third of the validators can narrow it.
 //! Authors also [bench](blame) the relays that many blame, which restores the reserve and keeps votes moving.
 //! None of this is needed for progress: the modules repeat their notes directly, and the fetcher gets the batches.
@@ -37,7 +37,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_protocol::Probation;
-use switchyard_types::*;
+use switchyard_types::{
+    Batch, Committee, EpochChain, EpochNumber, Proposal, Round, Sequence, Signers, Slot, Time, ValidatorId,
+    ValidatorSet,
+};
 
 use self::blame::{Bench, Misses};
 use self::coding::Coding;
@@ -46,25 +49,25 @@ use self::hand::Hand;
 pub use self::hand::Offence;
 use self::repair::Repair;
 use self::sites::Sites;
-use crate::budget::{ALL_PIECES_BYTES_MAX, PIECES_BYTES_MAX};
+use crate::budget::{ALL_SHARDS_BYTES_MAX, SHARDS_BYTES_MAX};
 use crate::peers::crowd;
-use crate::peers::debt::Debt;
-use crate::tuning::{PIECE_LIFETIME, PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
+use crate::tuning::{PING_STRAIN_WEIGHT, SHARD_LIFETIME, STRAIN_IGNORED, TICK};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Circle, Heartbeat, Label, Message, Parcel, PieceFrame, Plan, proposal_bytes};
-use crate::{Deal, Route};
+use crate::wire::{Heartbeat, Label, Message, Payload, Plan, RelayGroup, ShardFrame, proposal_bytes};
+use crate::{Dispersal, Route};
+use switchyard_limits::Debt;
 
-/// A plan costs its author a message to everybody, and among hundreds some relay's standing is always changing. So
+/// A plan costs its author a message to everybody, and among hundreds some relay's fitness is always changing. So
 /// each validator beyond these adds to the least time between two revisions.
 const REVISION_GAP_FROM: usize = 64;
 const REVISION_GAP_PER_VALIDATOR: Duration = Duration::from_millis(2);
 
-/// A lost cover is asked for so many times while as many pieces come as are needed.
+/// A lost cover is asked for so many times while as many shards come as are needed.
 const COVER_ASKINGS: usize = 8;
 
 /// What the router needs to know of the other validators.
 #[derive(Clone, Copy, Default)]
-pub struct Company {
+pub struct PeerView {
     /// Those that are worth sending to.
     pub live: ValidatorSet,
     /// Those that call their machines slow.
@@ -73,9 +76,9 @@ pub struct Company {
     pub voters: ValidatorSet,
     /// Those that also answer promptly, and so would make good relays.
     pub sound: ValidatorSet,
-    /// Those that may be asked for pieces.
+    /// Those that may be asked for shards.
     pub helpers: ValidatorSet,
-    /// Some of the live speak wire version 8, and so cannot read a parcel that has tiers.
+    /// Some of the live speak wire version 8, and so cannot read a payload that has tiers.
     pub is_dated: bool,
     /// How long this validator's frames wait on their way to the others.
     pub queueing: Duration,
@@ -95,14 +98,14 @@ pub struct Router {
     /// They outlast a leader, or relays that stall each new one would never be benched.
     misses: Misses,
     bench: Bench,
-    company: Company,
-    /// Relays save packets, but parity adds bytes, and a relay sends a piece to its whole circle at once.
+    peer_view: PeerView,
+    /// Relays save packets, but parity adds bytes, and a relay sends a shard to its whole group at once.
     /// A crowd cannot do without them even so.
-    pub is_line_narrow: bool,
-    /// The origins of a large part of what commits. Only their parcels and the leader's count against relays, or any
-    /// liar could have honest ones benched by dealing them nothing.
+    pub is_uplink_narrow: bool,
+    /// The origins of a large part of what commits. Only their payloads and the leader's count against relays, or any
+    /// liar could have honest ones benched by sending them nothing.
     pub busy: ValidatorSet,
-    /// The plans and pieces of each author, this validator included.
+    /// The plans and shards of each author, this validator included.
     hands: BTreeMap<ValidatorId, Hand>,
     /// What the hands may take beyond their least room.
     more_bytes: usize,
@@ -115,19 +118,19 @@ pub struct Router {
     early: Early,
     repair: Repair,
     mending: Vec<Debt>,
-    /// While it holds, this validator deals flat. These peers say that it should.
+    /// While it holds, this validator disperses flat. These peers say that it should.
     flat: Probation,
     wanting_flat: ValidatorSet,
     /// What this validator has sent as an author.
     plans_made: u32,
     next_revision: Time,
-    dealt: u64,
+    dispersed: u64,
     coding: Coding,
     proposed: Option<(EpochNumber, Round, Sequence)>,
-    /// Parcels for which parity was not enough, and when the last of the leader's was asked for.
+    /// Payloads for which parity was not enough, and when the last of the leader's was asked for.
     pub parcels_missed: u64,
     pub last_missed: Option<Time>,
-    /// When a parcel was last asked for while a relay was blamed.
+    /// When a payload was last asked for while a relay was blamed.
     last_blamed: Option<Time>,
 }
 
@@ -141,8 +144,8 @@ impl Router {
             rough_sites: None,
             misses: Misses::default(),
             bench: Bench::new(committee),
-            company: Company::default(),
-            is_line_narrow: false,
+            peer_view: PeerView::default(),
+            is_uplink_narrow: false,
             more_bytes: 0,
             busy: ValidatorSet::default(),
             hands: BTreeMap::new(),
@@ -156,7 +159,7 @@ impl Router {
             wanting_flat: ValidatorSet::default(),
             plans_made: 0,
             next_revision: Time(0),
-            dealt: 0,
+            dispersed: 0,
             coding: Coding::default(),
             proposed: None,
             parcels_missed: 0,
@@ -168,8 +171,9 @@ impl Router {
     pub fn reseat(&mut self, committee: Committee) {
         self.committee = committee;
         self.mending.resize_with(committee.numbers(), Default::default);
-        // A leaver may have been a hub. The next review finds the sites again, from distances that are still known.
-        (self.sites, self.rough_sites) = (Sites::new(committee), None);
+        std::iter::once(&mut self.sites)
+            .chain(&mut self.rough_sites)
+            .for_each(|sites| sites.reseat(committee));
         self.bench.reseat(committee);
         self.repair.reseat(committee);
     }
@@ -187,14 +191,14 @@ impl Router {
         self.plan().is_some_and(|plan| plan.carries())
     }
 
-    /// This validator's circle in the leader's plan.
-    pub fn own_circle(&self) -> Option<&Circle> {
-        self.leaders_hand()?.own_circle()
+    /// This validator's relay group in the leader's plan.
+    pub fn own_group(&self) -> Option<&RelayGroup> {
+        self.leaders_hand()?.own_group()
     }
 
     /// To how many relays a vote goes, unless it goes to everybody.
     pub fn fan_out(&self) -> Option<usize> {
-        self.plan().map(|plan| plan.circles.len()).filter(|&circles| circles > 0)
+        self.plan().map(|plan| plan.groups.len()).filter(|&groups| groups > 0)
     }
 
     fn plan_for(&self, epoch: EpochNumber, slot: Slot) -> Option<(&Plan, Option<usize>)> {
@@ -210,33 +214,33 @@ impl Router {
     /// Where a vote goes, unless to everybody.
     pub fn vote_relays(&self, epoch: EpochNumber, slot: Slot) -> Option<ValidatorSet> {
         let (plan, _) = self.plan_for(epoch, slot)?;
-        let relays = plan.circles.iter().map(|circle| circle.vote_relay(slot.sequence));
+        let relays = plan.groups.iter().map(|group| group.vote_relay(slot.sequence));
         Some(relays.filter(|&relay| relay != self.me).collect())
     }
 
     /// Who waits for this validator to hand on the quorum.
     pub fn served(&self, epoch: EpochNumber, slot: Slot) -> ValidatorSet {
         let plan = self.plan_for(epoch, slot);
-        let circle = plan.and_then(|(plan, own)| Some(&plan.circles[own?]));
-        let circle = circle.filter(|circle| circle.vote_relay(slot.sequence) == self.me);
-        circle.into_iter().flat_map(Circle::members).filter(|&member| member != self.me).collect()
+        let group = plan.and_then(|(plan, own)| Some(&plan.groups[own?]));
+        let group = group.filter(|group| group.vote_relay(slot.sequence) == self.me);
+        group.into_iter().flat_map(RelayGroup::members).filter(|&member| member != self.me).collect()
     }
 
     /// Every validator keeps the sites and the bench, so that it has a good plan from the moment that it leads.
     pub fn review(
         &mut self,
         now: Time,
-        company: Company,
+        peer_view: PeerView,
         distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>,
     ) {
-        self.company = company;
-        self.sites.review(now, company.slow, distance);
+        self.peer_view = peer_view;
+        self.sites.review(now, peer_view.slow, distance);
         self.repair.review(now);
         self.forget_old_holds(now);
         self.review_route(now);
         for hand in self.hands.values_mut() {
             (hand.neighbours.queueing, hand.wants.flat_spread) =
-                (company.queueing, company.farthest + company.queueing);
+                (peer_view.queueing, peer_view.farthest + peer_view.queueing);
         }
         let blamed = self.misses.blamed();
         for hand in self.hands.values_mut() {
@@ -259,13 +263,13 @@ impl Router {
             self.rough_sites = None;
         } else {
             let sites = self.rough_sites.get_or_insert_with(|| Sites::new(self.committee));
-            sites.review(now, self.company.slow, |one, other| {
+            sites.review(now, self.peer_view.slow, |one, other| {
                 Some(distance(one, other)?.saturating_sub(blur))
             });
         }
     }
 
-    /// For a leader: tells everybody if the circles have changed since its last plan.
+    /// For a leader: tells everybody if the relay groups have changed since its last plan.
     pub fn revise_plan(&mut self, now: Time, epoch: EpochNumber, outbox: &mut Outbox) {
         let is_current = |place: &(_, _, _)| {
             self.leading_plan().is_some_and(|plan| (epoch, plan.round) == (place.0, place.1))
@@ -277,14 +281,14 @@ impl Router {
     }
 
     fn revise(&mut self, now: Time, place: (EpochNumber, Round, Sequence), outbox: &mut Outbox) {
-        let circles = self.draw(now);
-        let is_new = |&member: &_| self.own_plan().is_some_and(|plan| plan.circle_of(member).is_none());
-        let joiners: ValidatorSet = circles.iter().flat_map(Circle::members).filter(is_new).collect();
+        let groups = self.draw(now);
+        let is_new = |&member: &_| self.own_plan().is_some_and(|plan| plan.group_of(member).is_none());
+        let joiners: ValidatorSet = groups.iter().flat_map(RelayGroup::members).filter(is_new).collect();
         joiners.iter().for_each(|member| self.coding.note_joining(now, member));
-        if self.own_plan().is_none_or(|plan| plan.epoch != place.0 || plan.circles != circles) {
+        if self.own_plan().is_none_or(|plan| plan.epoch != place.0 || plan.groups != groups) {
             let crowd = self.committee.size().saturating_sub(REVISION_GAP_FROM) as u32;
             self.next_revision = now + REVISION_GAP_PER_VALIDATOR * crowd;
-            self.announce(place, circles, outbox);
+            self.announce(place, groups, outbox);
         }
     }
 
@@ -296,11 +300,11 @@ impl Router {
         self.own_plan().filter(|plan| self.leader == Some(self.me) && plan.routes_votes())
     }
 
-    fn draw(&self, now: Time) -> Vec<Circle> {
-        if self.is_line_narrow && crowd(self.committee) == 0 {
+    fn draw(&self, now: Time) -> Vec<RelayGroup> {
+        if self.is_uplink_narrow && crowd(self.committee) == 0 {
             return Vec::new();
         }
-        let Company { live, voters, sound, .. } = self.company;
+        let PeerView { live, voters, sound, .. } = self.peer_view;
         // Everybody waits for the leader and for the busy origins, which have the most to do already. A busy origin still
         // serves where relays are few, since each of those then has more to do.
         let sound = sound.iter().filter(|&member| !self.busy.contains(member)).collect();
@@ -309,17 +313,22 @@ impl Router {
         };
         let mut choices = std::iter::once(&self.sites)
             .chain(&self.rough_sites)
-            .map(|sites| sites.circles(self.me, live, sound, demerit));
-        let mut circles = choices.find(|circles| !circles.is_empty()).unwrap_or_default();
-        self.leader.into_iter().for_each(|leader| sites::single_out(leader, &mut circles));
-        circles
+            .map(|sites| sites.groups(self.me, live, sound, demerit));
+        let mut groups = choices.find(|groups| !groups.is_empty()).unwrap_or_default();
+        self.leader.into_iter().for_each(|leader| sites::single_out(leader, &mut groups));
+        groups
     }
 
-    fn announce(&mut self, place: (EpochNumber, Round, Sequence), circles: Vec<Circle>, outbox: &mut Outbox) {
+    fn announce(
+        &mut self,
+        place: (EpochNumber, Round, Sequence),
+        groups: Vec<RelayGroup>,
+        outbox: &mut Outbox,
+    ) {
         let (epoch, round, after) = place;
         self.plans_made = self.plans_made.wrapping_add(1);
-        let (start, number, dealt) = (self.start, self.plans_made, self.dealt);
-        let plan = Plan { start, epoch, number, dealt, round, after, circles };
+        let (start, number, dispersed) = (self.start, self.plans_made, self.dispersed);
+        let plan = Plan { start, epoch, number, dispersed, round, after, groups };
         outbox.send(crate::Recipient::Others, &Message::Plan(Box::new(plan.clone())));
         self.adopt(self.me, plan);
     }
@@ -352,15 +361,15 @@ impl Router {
         }
     }
 
-    /// Gives parcels so many bytes beyond their least room.
+    /// Gives payloads so many bytes beyond their least room.
     pub fn with_room(self, more_bytes: usize) -> Self {
         Self { more_bytes, ..self }
     }
 
     /// Whoever holds the most makes room, but the leader last. The holds take from its part, or they would leave the others none.
     fn make_room(&mut self) {
-        let leaders_bytes = PIECES_BYTES_MAX + self.more_bytes / 2 - self.coding.holds_bytes;
-        let room = (ALL_PIECES_BYTES_MAX + self.more_bytes).saturating_sub(self.coding.all_bytes());
+        let leaders_bytes = SHARDS_BYTES_MAX + self.more_bytes / 2 - self.coding.holds_bytes;
+        let room = (ALL_SHARDS_BYTES_MAX + self.more_bytes).saturating_sub(self.coding.all_bytes());
         while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > room {
             let rank = |hand: &&mut Hand| {
                 let bytes = hand.sheddable_bytes();
@@ -370,7 +379,7 @@ impl Router {
         }
     }
 
-    /// For the origin of a large batch: true if it should [deal](Self::deal) it.
+    /// For the origin of a large batch: true if it should [disperse](Self::disperse) it.
     pub fn prepare_batch(&mut self, now: Time, epoch: EpochNumber, outbox: &mut Outbox) -> bool {
         let is_current = self.own_plan().is_some_and(|plan| plan.epoch == epoch);
         if !is_current || (self.leading_plan().is_none() && now >= self.next_revision) {
@@ -381,10 +390,10 @@ impl Router {
         hand.newest_plan().carries() && hand.ration.is_ample(now)
     }
 
-    /// For a leader that is about to send its proposal: true if it should [deal](Self::deal) it.
+    /// For a leader that is about to send its proposal: true if it should [disperse](Self::disperse) it.
     ///
-    /// A round's first plan follows the note that opens the round, on the same lane, and pieces wait for their plan.
-    /// So no proposal overtakes that note, unless the note is dealt too.
+    /// A round's first plan follows the note that opens the round, on the same lane, and shards wait for their plan.
+    /// So no proposal overtakes that note, unless the note is dispersed too.
     pub fn prepare(
         &mut self,
         now: Time,
@@ -400,7 +409,7 @@ impl Router {
         self.open(now, epoch, proposal.round, outbox)
     }
 
-    /// Makes the first plan of a `round` that this validator leads, unless it has one. True if the plan lets it deal.
+    /// Makes the first plan of a `round` that this validator leads, unless it has one. True if the plan lets it disperse.
     pub fn open(&mut self, now: Time, epoch: EpochNumber, round: Round, outbox: &mut Outbox) -> bool {
         if self.leading_plan().is_none_or(|plan| (plan.epoch, plan.round) < (epoch, round)) {
             (self.predecessor, self.leader) = (self.leader_in(epoch, round), Some(self.me));
@@ -412,26 +421,26 @@ impl Router {
         self.carries()
     }
 
-    /// The parcel leaves once the [next job](Self::next_job) has cut it.
-    pub fn deal(&mut self, now: Time, parcel: Parcel) {
-        let is_flat = self.flat.holds(now) && !self.company.is_dated;
+    /// The payload leaves once the [next job](Self::next_job) has cut it.
+    pub fn disperse(&mut self, now: Time, payload: Payload) {
+        let is_flat = self.flat.holds(now) && !self.peer_view.is_dated;
         let plan = self.own_plan().expect("preparing made a plan").clone();
         let leader = self.leader.filter(|&leader| leader != self.me);
         let route = match is_flat {
             true => Route::Flat(leader),
-            false => Route::Circles(leader.filter(|_| plan.needs_every_dealer() && self.has_room())),
+            false => Route::RelayGroups(leader.filter(|_| plan.needs_every_disperser() && self.has_room())),
         };
-        self.dealt += 1;
+        self.dispersed += 1;
         let label = Label {
             author: self.me,
             start: self.start,
             epoch: plan.epoch,
             plan: plan.number,
-            serial: self.dealt,
+            serial: self.dispersed,
         };
         self.coding
-            .deals
-            .push((Deal { label, parcel, plan, pieces: Vec::new(), route }, !self.company.is_dated));
+            .dispersals
+            .push((Dispersal { label, payload, plan, shards: Vec::new(), route }, !self.peer_view.is_dated));
     }
 
     pub fn take_plan(&mut self, from: ValidatorId, plan: Plan) {
@@ -453,52 +462,52 @@ impl Router {
         frames
     }
 
-    /// Checks a piece, and passes it on if that is this validator's turn. True if its parcel can now be rebuilt.
-    pub fn take_piece(
+    /// Checks a shard, and passes it on if that is this validator's turn. True if its payload can now be rebuilt.
+    pub fn take_shard(
         &mut self,
         now: Time,
         from: ValidatorId,
-        piece: &PieceFrame,
+        shard: &ShardFrame,
         epochs: &EpochChain,
         outbox: &mut Outbox,
     ) -> Result<bool, Offence> {
-        let Label { author, epoch, .. } = piece.label;
-        // A batch outlasts the epoch in which it was dealt, but a key that has been replaced speaks for nobody.
+        let Label { author, epoch, .. } = shard.label;
+        // A batch outlasts the epoch in which it was dispersed, but a key that has been replaced speaks for nobody.
         let is_past = epoch < epochs.current().config.number;
         let key = |signers: &Signers| signers.key_of(author).ok().copied();
         let has_same_key = || epochs.signers(epoch).is_ok_and(|then| key(&then) == key(epochs.current()));
         if author == self.me || !epochs.current().committee().has(author) || (is_past && !has_same_key()) {
             return Ok(false);
         }
-        let Some(hand) = self.hands.get_mut(&author).filter(|hand| hand.has_plan_of(&piece.label)) else {
+        let Some(hand) = self.hands.get_mut(&author).filter(|hand| hand.has_plan_of(&shard.label)) else {
             if !is_past {
-                self.early.keep(from, piece, Awaited::Plan);
+                self.early.keep(from, shard, Awaited::Plan);
             }
             return Ok(false);
         };
-        if let Some((shape, cover)) = hand.awaited_cover(piece) {
-            self.early.keep(from, piece, Awaited::Cover(cover));
-            // Whoever passes a piece on has its cover. Each few further pieces have another of them asked.
-            let surplus = self.early.count(&piece.label).checked_sub(shape.needed / 2);
+        if let Some((shape, cover)) = hand.awaited_cover(shard) {
+            self.early.keep(from, shard, Awaited::Cover(cover));
+            // Whoever passes a shard on has its cover. Each few further shards have another of them asked.
+            let surplus = self.early.count(&shard.label).checked_sub(shape.needed / 2);
             if surplus.is_some_and(|surplus| surplus.is_multiple_of(shape.needed / COVER_ASKINGS)) {
-                outbox.send_to(from, &Message::AskCovers(piece.label));
+                outbox.send_to(from, &Message::AskCovers(shard.label));
             }
             return Ok(false);
         }
         let bytes = hand.bytes();
-        let mut taken = hand.take_piece(now, from, piece, epochs, outbox);
-        let index = usize::from(piece.index);
-        if hand.parcel(piece.label.serial).is_some_and(|held| held.has_cover(&piece.label, index)) {
+        let mut taken = hand.take_shard(now, from, shard, epochs, outbox);
+        let index = usize::from(shard.index);
+        if hand.payload(shard.label.serial).is_some_and(|held| held.has_cover(&shard.label, index)) {
             for (from, frame) in
-                self.early.take(|label, awaited| (label, awaited) == (&piece.label, Awaited::Cover(index)))
+                self.early.take(|label, awaited| (label, awaited) == (&shard.label, Awaited::Cover(index)))
             {
-                let piece = PieceFrame::read(&frame).expect("it has been read before");
-                let is_whole = hand.take_piece(now, from, &piece, epochs, outbox) == Ok(true);
+                let shard = ShardFrame::read(&frame).expect("it has been read before");
+                let is_whole = hand.take_shard(now, from, &shard, epochs, outbox) == Ok(true);
                 taken = taken.map(|was_whole| was_whole || is_whole);
             }
         }
-        if let Some(held) = hand.parcel(piece.label.serial).filter(|_| taken == Ok(true)) {
-            self.repair.note_parcel(held.shape.parcel_bytes, held.seems_flat());
+        if let Some(held) = hand.payload(shard.label.serial).filter(|_| taken == Ok(true)) {
+            self.repair.note_payload(held.shape.payload_bytes, held.seems_flat());
         }
         if hand.bytes() > bytes {
             self.make_room();
@@ -506,9 +515,9 @@ impl Router {
         taken
     }
 
-    /// Whether the piece can add nothing to its parcel.
-    pub fn is_spare(&self, piece: &PieceFrame) -> bool {
-        self.hands.get(&piece.label.author).is_some_and(|hand| hand.is_spare(piece))
+    /// Whether the shard can add nothing to its payload.
+    pub fn is_spare(&self, shard: &ShardFrame) -> bool {
+        self.hands.get(&shard.label.author).is_some_and(|hand| hand.is_spare(shard))
     }
 
     /// The batches that came with `proposal`, and who answers for them. Its proposer may have been replaced since.
@@ -527,16 +536,16 @@ impl Router {
 
     /// Fills in the router's part of this validator's heartbeat to `peer`.
     pub fn report(&self, peer: ValidatorId, heartbeat: &mut Heartbeat) {
-        // Everybody would ask for a parcel that still waits to be cut.
-        (heartbeat.dealt, heartbeat.blamed) = (self.coding.sent, self.blamed_before(peer));
+        // Everybody would ask for a payload that still waits to be cut.
+        (heartbeat.dispersed, heartbeat.blamed) = (self.coding.sent, self.blamed_before(peer));
         // A validator is not its own relay, so naming itself can mean something else.
         heartbeat.blamed.remove(self.me);
-        if !self.company.is_dated && self.hands.get(&peer).is_some_and(|hand| hand.wants_flat()) {
+        if !self.peer_view.is_dated && self.hands.get(&peer).is_some_and(|hand| hand.wants_flat()) {
             heartbeat.blamed.insert(self.me);
         }
     }
 
-    /// The relays to blame before `peer`. A busy origin hears only of its own pieces. A leader that deals badly could
+    /// The relays to blame before `peer`. A busy origin hears only of its own shards. A leader that disperses badly could
     /// otherwise get that origin's honest relays benched, and leave most of the load to liars.
     fn blamed_before(&self, peer: ValidatorId) -> ValidatorSet {
         let own = self.hands.get(&peer).filter(|_| self.busy.contains(peer) && self.leader != Some(peer));
@@ -549,9 +558,9 @@ impl Router {
         if heartbeat.blamed.contains(from) {
             self.wanting_flat.insert(from);
         }
-        let is_served = |hand: &&mut Hand| hand.newest_plan().circle_of(self.me).is_some();
+        let is_served = |hand: &&mut Hand| hand.newest_plan().group_of(self.me).is_some();
         if let Some(hand) = self.hands.get_mut(&from).filter(is_served) {
-            hand.expect(now, heartbeat.dealt);
+            hand.expect(now, heartbeat.dispersed);
         }
     }
 
@@ -559,26 +568,34 @@ impl Router {
         self.offered.remove(&peer);
         self.bench.take_blame(peer, ValidatorSet::default());
         if let Some(plan) = self.own_plan().filter(|_| up) {
-            outbox.send_to(peer, &Message::Plan(Box::new(Plan { dealt: self.dealt, ..(**plan).clone() })));
+            outbox.send_to(
+                peer,
+                &Message::Plan(Box::new(Plan { dispersed: self.dispersed, ..(**plan).clone() })),
+            );
         }
     }
 
     /// Whether the leader or a busy origin counts on this validator as a relay.
     pub fn is_relay(&self) -> bool {
         let authors =
-            self.busy.iter().chain(self.leader).filter(|&author| self.company.live.contains(author));
-        let mut circles = authors.filter_map(|author| self.hands.get(&author)?.own_circle());
-        circles.any(|circle| circle.relays.contains(&self.me) && circle.members().count() > 1)
+            self.busy.iter().chain(self.leader).filter(|&author| self.peer_view.live.contains(author));
+        let mut groups = authors.filter_map(|author| self.hands.get(&author)?.own_group());
+        groups.any(|group| group.relays.contains(&self.me) && group.members().count() > 1)
     }
 
-    /// Whether pieces of the leader's or a busy origin's are expected.
-    pub fn awaits_pieces(&self) -> bool {
+    /// Whether shards of the leader's or a busy origin's are expected.
+    pub fn awaits_shards(&self) -> bool {
         let mut hands = self.busy.iter().chain(self.leader).filter_map(|author| self.hands.get(&author));
         self.coding.bytes > 0 || hands.any(|hand| hand.asking_due().is_some() || hand.awaits_holds())
     }
 
+    /// See [`PeerView::is_dated`].
+    pub fn has_dated_peers(&self) -> bool {
+        self.peer_view.is_dated
+    }
+
     pub fn has_blamed_lately(&self, now: Time) -> bool {
-        self.last_blamed.is_some_and(|then| now - then < PIECE_LIFETIME)
+        self.last_blamed.is_some_and(|then| now - then < SHARD_LIFETIME)
     }
 
     pub fn bytes(&self) -> usize {

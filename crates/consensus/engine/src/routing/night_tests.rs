@@ -1,24 +1,26 @@
-//! Routers alone, on a map and behind lines of 40 MB/s, with the night's parcels and a third of bad relays.
+//! Routers alone, on a map and behind uplinks of 40 MB/s, with the night's payloads and a third of bad relays.
 //!
 //! `cargo test --release -p switchyard-engine table -- --ignored --nocapture` prints every case at the full load. `MAP=global7` picks the other map.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use switchyard_types::{FaultModel, TestNetwork, Timestamp, link};
+
 use super::held::Seat;
 use super::tests::{code, sends};
 use super::*;
 use crate::ms;
-use crate::wire::{BatchNumber, Piece};
+use crate::wire::{BatchNumber, Shard};
 
 const VALIDATORS: usize = 49;
 const LEADER: ValidatorId = ValidatorId(7);
-/// Each with its bytes a second at the full load, and the time between its parcels.
+/// Each with its bytes a second at the full load, and the time between its payloads.
 const AUTHORS: [(ValidatorId, usize, Duration); 3] =
     [(LEADER, 3_000_000, ms(16)), (ValidatorId(3), 6_000_000, ms(12)), (ValidatorId(4), 6_000_000, ms(12))];
-const LINE_BYTES_PER_SECOND: f64 = 40e6;
+const UPLINK_BYTES_PER_SECOND: f64 = 40e6;
 const PACKET_OVERHEAD_BYTES: usize = 80;
-/// A line serves each peer so many packets in turn.
+/// An uplink serves each peer so many packets in turn.
 const TURN_PACKETS: usize = 4;
 const HARM_BEGINS: Time = Time(600_000);
 
@@ -43,22 +45,22 @@ const GLOBAL7: &[&[u64]] = &[
 enum Harm {
     None,
     Silent,
-    /// They are silent, and ask everybody for every parcel.
+    /// They are silent, and ask everybody for every payload.
     Begging,
     /// They starve the same sixteen, and blame all the honest.
     Selective,
     Late,
-    /// They relay truly, work out the tiers that the author has not dealt, and deal those in its place.
-    Overdealing,
+    /// They relay truly, work out the tiers that the author has not dispersed, and disperse those in its place.
+    Overdispersal,
     /// The same, but they relay nothing.
-    SilentOverdealing,
+    SilentOverdispersal,
     /// They are honest, and lose a third of their time in pauses of up to 32 ms.
     Robbed,
     /// The first five are honest, and lose half of their time in pauses of up to 64 ms. So does an origin, once a second for 150 ms.
     Rough,
-    /// They garble every piece that they pass on, and pass on no cover.
+    /// They garble every shard that they pass on, and pass on no cover.
     Garbling,
-    /// Every link between sites loses a hundredth of the pieces.
+    /// Every link between sites loses a hundredth of the shards.
     Lossy,
 }
 
@@ -75,16 +77,16 @@ enum Place {
 
 enum Event {
     Frame(ValidatorId, Bytes),
-    /// The frame has passed the receiver's line too.
+    /// The frame has passed the receiver's uplink too.
     Received(ValidatorId, Bytes),
     Wake,
     Tick,
-    Deal(usize, Duration),
+    Dispersal(usize, Duration),
 }
 
 #[derive(Default)]
 struct Machine {
-    line_free: [Time; 2],
+    uplink_free: [Time; 2],
     paused: (Time, Time),
     wake: Option<Time>,
     /// Since the second after the harm began.
@@ -96,7 +98,7 @@ struct Night {
     harm: Harm,
     victims: ValidatorSet,
     starved: ValidatorSet,
-    /// Parcels are so many times rarer.
+    /// Payloads are so many times rarer.
     rarity: usize,
     now: Time,
     epochs: EpochChain,
@@ -107,22 +109,22 @@ struct Night {
     dice: u64,
     /// The frames and bytes that the unharmed have received in the second after the harm's first.
     kinds: BTreeMap<&'static str, (usize, usize)>,
-    /// When each parcel was dealt, how many honest validators have it, and when a quorum had.
-    parcels: BTreeMap<(ValidatorId, u64), (Time, usize, Option<Time>)>,
+    /// When each payload was dispersed, how many honest validators have it, and when a quorum had.
+    payloads: BTreeMap<(ValidatorId, u64), (Time, usize, Option<Time>)>,
 }
 
 #[derive(Debug)]
 struct Figures {
-    /// Until a quorum of honest validators holds a parcel, in ms: the median and the longest of those dealt in the harm's
+    /// Until a quorum of honest validators holds a payload, in ms: the median and the longest of those dispersed in the harm's
     /// first second, and in its next.
     first: [u64; 2],
     later: [u64; 2],
-    /// In that next second, for each byte dealt: what the mean honest validator received, and the busiest one sent.
+    /// In that next second, for each byte dispersed: what the mean honest validator received, and the busiest one sent.
     received: f64,
     busiest: f64,
     /// What the median one sent.
     median: f64,
-    /// The frames and the bytes of each kind that the mean unharmed validator received, for each 1,000 bytes dealt.
+    /// The frames and the bytes of each kind that the mean unharmed validator received, for each 1,000 bytes dispersed.
     #[allow(dead_code, reason = "it is printed")]
     kinds: Vec<(&'static str, f64, f64)>,
     /// The honest validators that the first busy origin has benched in the end, and the others.
@@ -160,15 +162,15 @@ impl Night {
             && !matches!(self.harm, Harm::None | Harm::Robbed | Harm::Rough | Harm::Lossy)
     }
 
-    /// When the bytes have passed one way of a member's line.
+    /// When the bytes have passed one way of a member's uplink.
     fn pass(&mut self, member: ValidatorId, way: usize, bytes: usize) -> Time {
         let machine = &mut self.machines[member.index()];
-        let time = (bytes + PACKET_OVERHEAD_BYTES) as f64 / LINE_BYTES_PER_SECOND;
-        machine.line_free[way] = machine.line_free[way].max(self.now) + Duration::from_secs_f64(time);
+        let time = (bytes + PACKET_OVERHEAD_BYTES) as f64 / UPLINK_BYTES_PER_SECOND;
+        machine.uplink_free[way] = machine.uplink_free[way].max(self.now) + Duration::from_secs_f64(time);
         if (ms(1000)..ms(2000)).contains(&(self.now - HARM_BEGINS)) {
             machine.bytes[way] += bytes;
         }
-        machine.line_free[way]
+        machine.uplink_free[way]
     }
 
     fn transmit(&mut self, from: ValidatorId, outbox: Outbox) {
@@ -179,18 +181,18 @@ impl Night {
             (counts[to.index()] - 1) / TURN_PACKETS
         });
         for (to, mut frame) in frames {
-            let (is_piece, is_far) =
-                (Piece::shape_in(&frame).is_some(), from.index() % sites != to.index() % sites);
+            let (is_shard, is_far) =
+                (Shard::shape_in(&frame).is_some(), from.index() % sites != to.index() % sites);
             let mut delay = ms(self.map[from.index() % sites][to.index() % sites]) / 2;
             let is_lost = self.harm == Harm::Lossy && is_far && self.roll(100) == 0;
             match self.harm {
-                _ if !is_piece => {}
+                _ if !is_shard => {}
                 _ if is_lost => continue,
                 _ if !self.lies(from) => {}
-                Harm::Overdealing => {}
-                Harm::Garbling if PieceFrame::read(&frame).is_some_and(|its| its.signature.is_none()) => {
+                Harm::Overdispersal => {}
+                Harm::Garbling if ShardFrame::read(&frame).is_some_and(|its| its.signature.is_none()) => {
                     frame = [&frame[..frame.len() - 1], &[!frame[frame.len() - 1]]].concat().into();
-                    if PieceFrame::read(&frame).is_none() {
+                    if ShardFrame::read(&frame).is_none() {
                         continue;
                     }
                 }
@@ -198,9 +200,9 @@ impl Night {
                 Harm::Selective if !self.starved.contains(to) => {}
                 _ => continue,
             }
-            // Small frames pass the others, and pieces that have waited too long are dropped.
-            let waited = self.machines[from.index()].line_free[0] - self.now;
-            match is_piece {
+            // Small frames pass the others, and shards that have waited too long are dropped.
+            let waited = self.machines[from.index()].uplink_free[0] - self.now;
+            match is_shard {
                 true if waited > link::UNRELIABLE_WAIT_MAX => {}
                 true => {
                     let left = self.pass(from, 0, frame.len());
@@ -221,42 +223,42 @@ impl Night {
                     self.receive(me, from, &frame, outbox);
                 }
             }
-            Message::Piece(_) => {
-                let piece = PieceFrame::read(frame).unwrap();
+            Message::Shard(_) => {
+                let shard = ShardFrame::read(frame).unwrap();
                 if (ms(1000)..ms(2000)).contains(&(now - HARM_BEGINS)) && !self.victims.contains(me) {
-                    let kind = match piece.shape() {
+                    let kind = match shard.shape() {
                         None => "stubs",
-                        Some(shape) if usize::from(piece.index) >= shape.pieces => "covers",
-                        Some(_) if router.is_spare(&piece) => "spare pieces",
-                        Some(_) => "needed pieces",
+                        Some(shape) if usize::from(shard.index) >= shape.shards => "covers",
+                        Some(_) if router.is_spare(&shard) => "spare shards",
+                        Some(_) => "needed shards",
                     };
                     let (frames, bytes) = self.kinds.entry(kind).or_default();
                     (*frames, *bytes) = (*frames + 1, *bytes + frame.len());
                 }
-                // Other tests rebuild parcels, which would take most of the time here.
-                let is_whole = router.take_piece(now, from, &piece, &self.epochs, outbox).unwrap();
-                let Label { author, serial, .. } = piece.label;
+                // Other tests rebuild payloads, which would take most of the time here.
+                let is_whole = router.take_shard(now, from, &shard, &self.epochs, outbox).unwrap();
+                let Label { author, serial, .. } = shard.label;
                 if is_whole && (matches!(self.harm, Harm::Robbed | Harm::Rough) || !self.victims.contains(me))
                 {
-                    let (_, holders, reached) = self.parcels.get_mut(&(author, serial)).unwrap();
+                    let (_, holders, reached) = self.payloads.get_mut(&(author, serial)).unwrap();
                     *holders += 1;
                     *reached = reached.or((*holders == self.epochs.current().quorum()).then_some(now));
                 }
                 if is_whole
-                    && matches!(self.harm, Harm::Overdealing | Harm::SilentOverdealing)
+                    && matches!(self.harm, Harm::Overdispersal | Harm::SilentOverdispersal)
                     && self.lies(me)
                 {
-                    self.overdeal(me, piece.label);
+                    self.overdeal(me, shard.label);
                 }
                 if is_whole && self.harm == Harm::Begging && self.lies(me) {
                     outbox.send(
                         crate::Recipient::Others,
-                        &Message::Lacking { label: piece.label, held: Vec::new() },
+                        &Message::Lacking { label: shard.label, held: Vec::new() },
                     );
                 }
             }
             Message::Lacking { .. }
-                if self.machines[me.index()].line_free[0] - now > crate::tuning::QUEUEING_MAX => {}
+                if self.machines[me.index()].uplink_free[0] - now > crate::tuning::QUEUEING_MAX => {}
             Message::Lacking { label, held } => router.serve(now, from, label, &held, outbox),
             Message::AskCovers(label) => router.serve_covers(now, from, label, outbox),
             Message::Heartbeat(heartbeat) => router.take_heartbeat(now, from, &heartbeat),
@@ -264,19 +266,19 @@ impl Night {
         }
     }
 
-    /// Whoever has a parcel can cut it again, and the author's signature fits every piece. Each liar sends its share.
+    /// Whoever has a payload can cut it again, and the author's signature fits every shard. Each liar sends its share.
     fn overdeal(&mut self, me: ValidatorId, label: Label) {
         let hand = &self.routers[label.author.index()].hands[&label.author];
-        let Some((held, Seat { plan, .. })) = hand.parcel(label.serial).zip(hand.seat(&label)) else {
+        let Some((held, Seat { plan, .. })) = hand.payload(label.serial).zip(hand.seat(&label)) else {
             return;
         };
-        let undealt = if held.is_flat { 0..held.shape.circling } else { plan.flat_pieces(&held.shape) };
+        let undispersed = if held.is_flat { 0..held.shape.circling } else { plan.flat_shards(&held.shape) };
         let (rank, mut frames) = (self.victims.iter().position(|liar| liar == me).unwrap(), Vec::new());
-        for (turn, index) in undealt.enumerate() {
-            let relay = plan.piece_relay(0, &label, index, &held.shape);
+        for (turn, index) in undispersed.enumerate() {
+            let relay = plan.shard_relay(0, &label, index, &held.shape);
             let to = match relay == me {
                 true if held.is_flat => Vec::from_iter(
-                    (0..plan.circles.len()).map(|its| plan.piece_relay(its, &label, index, &held.shape)),
+                    (0..plan.groups.len()).map(|its| plan.shard_relay(its, &label, index, &held.shape)),
                 ),
                 true => plan.members().collect(),
                 false => Vec::from_iter((turn % self.victims.len() == rank).then_some(relay)),
@@ -286,7 +288,7 @@ impl Night {
                 to.into_iter().filter(|&to| !self.victims.contains(to)).map(|to| (to, frame.clone())),
             );
         }
-        // Liars cannot sign covers, but a lying leader is sent the circles' ones with a flat parcel.
+        // Liars cannot sign covers, but a lying leader is sent the relay groups' ones with a flat payload.
         for index in held.shape.covers()[0].clone().filter(|_| held.is_flat && rank == 0) {
             let frame = Bytes::copy_from_slice(held.frames.get(index).unwrap());
             frames.splice(..0, plan.members().map(|to| (to, frame.clone())));
@@ -303,18 +305,18 @@ impl Night {
             (self.now, self.map, ValidatorSet::from_iter(Committee::new(VALIDATORS).validators()));
         let (slanders, router) =
             (self.harm == Harm::Selective && self.lies(me), &mut self.routers[me.index()]);
-        let queueing = self.machines[me.index()].line_free[0] - now;
+        let queueing = self.machines[me.index()].uplink_free[0] - now;
         let farthest = ms(*map[me.index() % map.len()].iter().max().unwrap());
-        let company = Company {
+        let peer_view = PeerView {
             live: all,
             voters: all,
             sound: all,
             helpers: all,
             queueing,
             farthest,
-            ..Company::default()
+            ..PeerView::default()
         };
-        router.review(now, company, |one, other| {
+        router.review(now, peer_view, |one, other| {
             Some(ms(map[one.index() % map.len()][other.index() % map.len()]))
         });
         if me == LEADER {
@@ -336,7 +338,7 @@ impl Night {
         self.at(now + TICK, me, Event::Tick);
     }
 
-    fn deal(&mut self, me: ValidatorId, bytes: usize, outbox: &mut Outbox) {
+    fn disperse(&mut self, me: ValidatorId, bytes: usize, outbox: &mut Outbox) {
         let (now, epoch, mut noise) = (self.now, self.epochs.current().config.number, vec![0; bytes]);
         switchyard_crypto::HashDomain::new("noise").expand(&now.0.to_le_bytes(), &mut noise);
         let (router, batch) = (&mut self.routers[me.index()], Batch::new(noise.into()).unwrap());
@@ -345,14 +347,14 @@ impl Night {
             router.open(now, epoch, Round(0), outbox);
         }
         assert!(router.prepare_batch(now, epoch, outbox), "{me} would send its batch to everybody");
-        router.deal(now, Parcel::Batch(batch, BatchNumber(1)));
+        router.disperse(now, Payload::Batch(batch, BatchNumber(1)));
         router.hands.values_mut().for_each(|hand| {
             while hand.has_whole() {
                 hand.take_whole(now);
             }
         });
         code(router, now, &self.epochs, outbox).unwrap();
-        self.parcels.insert((me, router.dealt), (now, 1, None));
+        self.payloads.insert((me, router.dispersed), (now, 1, None));
         let hands = self.routers.iter_mut().filter_map(|router| router.hands.get_mut(&me));
         hands.for_each(|hand| hand.ration.note_commit(bytes + (16 << 10)));
     }
@@ -383,10 +385,10 @@ impl Night {
             }
             Event::Received(from, frame) => self.receive(me, from, &frame, outbox),
             Event::Tick => self.tick(me, outbox),
-            Event::Deal(bytes, gap) => {
-                self.deal(me, bytes, outbox);
+            Event::Dispersal(bytes, gap) => {
+                self.disperse(me, bytes, outbox);
                 let next = self.now + gap * self.rarity as u32 * (75 + self.roll(51) as u32) / 100;
-                self.at(next, me, Event::Deal(bytes, gap));
+                self.at(next, me, Event::Dispersal(bytes, gap));
             }
             Event::Wake if self.machines[me.index()].wake.take_if(|wake| *wake <= self.now).is_some() => {
                 let (map, sites) = (self.map, self.map.len());
@@ -444,33 +446,33 @@ fn night(map: &'static [&'static [u64]], harm: Harm, place: Place, rarity: usize
         events: Vec::new(),
         dice: 1,
         kinds: BTreeMap::new(),
-        parcels: BTreeMap::new(),
+        payloads: BTreeMap::new(),
     };
     for member in committee.validators() {
         night.routers[member.index()].busy = AUTHORS[1..].iter().map(|(author, ..)| *author).collect();
         night.at(Time(u64::from(member.0) * 1000), member, Event::Tick);
     }
     for (author, rate, gap) in AUTHORS {
-        night.at(Time(60_000), author, Event::Deal(rate * gap.as_millis() as usize / 1000, gap));
+        night.at(Time(60_000), author, Event::Dispersal(rate * gap.as_millis() as usize / 1000, gap));
     }
     night.run_until(HARM_BEGINS + ms(2500));
 
     let waits = |second: u64| {
-        let is_then = |dealt: Time| dealt >= HARM_BEGINS && (dealt - HARM_BEGINS).as_secs() == second;
-        let parcels = night.parcels.values().filter(|(dealt, ..)| is_then(*dealt));
-        let mut waits = Vec::from_iter(
-            parcels
-                .map(|(dealt, _, reached)| reached.map_or(9_999, |then| (then - *dealt).as_millis() as u64)),
-        );
+        let is_then =
+            |dispersed: Time| dispersed >= HARM_BEGINS && (dispersed - HARM_BEGINS).as_secs() == second;
+        let payloads = night.payloads.values().filter(|(dispersed, ..)| is_then(*dispersed));
+        let mut waits = Vec::from_iter(payloads.map(|(dispersed, _, reached)| {
+            reached.map_or(9_999, |then| (then - *dispersed).as_millis() as u64)
+        }));
         waits.sort_unstable();
         [waits[waits.len() / 2], waits[waits.len() - 1]]
     };
-    let dealt_bytes = (AUTHORS.iter().map(|(_, rate, _)| rate).sum::<usize>() / rarity) as f64;
+    let dispersed_bytes = (AUTHORS.iter().map(|(_, rate, _)| rate).sum::<usize>() / rarity) as f64;
     let honest =
         committee.validators().filter(|&its| !night.lies(its)).map(|its| night.machines[its.index()].bytes);
     let mut honest = Vec::from_iter(honest);
     honest.sort_unstable();
-    let each = |count: usize| count as f64 * 1000.0 / dealt_bytes / (VALIDATORS - victims.len()) as f64;
+    let each = |count: usize| count as f64 * 1000.0 / dispersed_bytes / (VALIDATORS - victims.len()) as f64;
     let bench = &night.routers[AUTHORS[1].0.index()].bench;
     let benched = |lies| {
         committee
@@ -480,7 +482,7 @@ fn night(map: &'static [&'static [u64]], harm: Harm, place: Place, rarity: usize
     };
     Figures {
         benched: [false, true].map(benched),
-        median: honest[honest.len() / 2][0] as f64 / dealt_bytes,
+        median: honest[honest.len() / 2][0] as f64 / dispersed_bytes,
         kinds: night
             .kinds
             .iter()
@@ -490,12 +492,12 @@ fn night(map: &'static [&'static [u64]], harm: Harm, place: Place, rarity: usize
         later: waits(1),
         received: honest.iter().map(|[_, bytes]| bytes).sum::<usize>() as f64
             / honest.len() as f64
-            / dealt_bytes,
-        busiest: honest.iter().map(|[bytes, _]| *bytes).max().unwrap() as f64 / dealt_bytes,
+            / dispersed_bytes,
+        busiest: honest.iter().map(|[bytes, _]| *bytes).max().unwrap() as f64 / dispersed_bytes,
     }
 }
 
-/// A quarter of the load keeps the test quick. A line has room for 2.5 bytes for each of the full load's.
+/// A quarter of the load keeps the test quick. An uplink has room for 2.5 bytes for each of the full load's.
 fn expect(
     map: &'static [&'static [u64]],
     harm: Harm,
@@ -518,7 +520,7 @@ fn a_calm_night_is_sent_no_reserve() {
 }
 
 #[test]
-fn relays_that_garble_their_pieces_cost_a_detour() {
+fn relays_that_garble_their_shards_cost_a_detour() {
     expect(WAN5, Harm::Garbling, Place::Third, [450, 200]);
 }
 
@@ -538,22 +540,22 @@ fn liars_that_fill_a_busy_origins_site_cost_a_detour_on_another_map_too() {
 }
 
 #[test]
-fn liars_cannot_have_others_relay_a_tier_that_the_author_has_not_dealt() {
-    expect(WAN5, Harm::Overdealing, Place::Third, [85, 85]);
+fn liars_cannot_have_others_relay_a_tier_that_the_author_has_not_dispersed() {
+    expect(WAN5, Harm::Overdispersal, Place::Third, [85, 85]);
 }
 
 #[test]
-fn nor_can_they_load_the_circles_while_the_author_deals_flat() {
-    expect(WAN5, Harm::SilentOverdealing, Place::Third, [450, 200]);
+fn nor_can_they_load_the_relay_groups_while_the_author_disperses_flat() {
+    expect(WAN5, Harm::SilentOverdispersal, Place::Third, [450, 200]);
 }
 
 /// A known issue.
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "a parcel took")]
+#[should_panic(expected = "a payload took")]
 fn liars_that_starve_too_few_to_be_believed_cost_only_a_detour() {
     let [_, longest] = night(WAN5, Harm::Selective, Place::Third, 1).later;
-    assert!(longest < 450, "a parcel took {longest} ms");
+    assert!(longest < 450, "a payload took {longest} ms");
 }
 
 #[test]
@@ -573,7 +575,7 @@ fn table() {
         [Place::Third, Place::Site, Place::Home, Place::Majorities].map(|place| (Harm::Silent, place)),
     );
     cases.push((Harm::Selective, Place::Majorities));
-    cases.extend([Harm::Overdealing, Harm::SilentOverdealing].map(|harm| (harm, Place::Third)));
+    cases.extend([Harm::Overdispersal, Harm::SilentOverdispersal].map(|harm| (harm, Place::Third)));
     let map = if std::env::var("MAP").is_ok_and(|name| name == "global7") { GLOBAL7 } else { WAN5 };
     std::thread::scope(|scope| {
         let runs = Vec::from_iter(

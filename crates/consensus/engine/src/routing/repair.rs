@@ -1,16 +1,16 @@
-//! How much a validator gives to those who ask it for pieces.
+//! How much a validator gives to those who ask it for shards.
 
-use switchyard_types::*;
+use switchyard_types::{Committee, Time, ValidatorId};
 
-use crate::tuning::PIECE_LIFETIME;
+use crate::tuning::SHARD_LIFETIME;
 
-/// A validator gives away one part in so many of the bytes that it has been dealt. That makes up for a third of the relays.
+/// A validator gives away one part in so many of the bytes that it has been sent. That makes up for a third of the relays.
 const GIVEN_PARTS: usize = 2;
 /// It is shared evenly among those who have lately asked, so that beggars cannot take an honest validator's part.
 const ASKERS_MIN: usize = 2;
 /// What one asker may save up.
 const BURST_BYTES: u64 = 128 << 10;
-/// It gives so many times less for a parcel that was dealt flat, since its line is fuller then and honest peers seldom lack one.
+/// It gives so many times less for a payload that was dispersed flat, since its uplink is fuller then and honest peers seldom lack one.
 const FLAT_THRIFT: usize = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -35,13 +35,13 @@ impl Repair {
         self.peers.resize_with(committee.numbers(), Default::default);
     }
 
-    pub fn note_parcel(&mut self, bytes: usize, is_flat: bool) {
+    pub fn note_payload(&mut self, bytes: usize, is_flat: bool) {
         let parts = if is_flat { GIVEN_PARTS * FLAT_THRIFT } else { GIVEN_PARTS };
         self.allowed_bytes += (bytes / parts / self.askers.max(ASKERS_MIN)) as u64;
     }
 
     pub fn review(&mut self, now: Time) {
-        let is_asker = |peer: &&Peer| peer.asked.is_some_and(|then| now - then < PIECE_LIFETIME);
+        let is_asker = |peer: &&Peer| peer.asked.is_some_and(|then| now - then < SHARD_LIFETIME);
         self.askers = self.peers.iter().filter(is_asker).count();
     }
 

@@ -1,12 +1,12 @@
-//! Groups the validators into sites by their distances, and the sites into a plan's circles.
+//! Groups the validators into sites by their distances, and the sites into a plan's relay groups.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Committee, Time, ValidatorId, ValidatorSet};
 
 use crate::tuning::{NEIGHBOUR_DISTANCE_MAX, SWEEP};
-use crate::wire::Circle;
+use crate::wire::RelayGroup;
 
 /// Among fewer validators a relay's extra hop costs more than the packets that it saves.
 const VALIDATORS_MIN: usize = 13;
@@ -46,6 +46,22 @@ impl Sites {
         }
     }
 
+    /// The sites stay, since machines under load look too far apart to find them again. One whose hub has left takes another.
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.hubs.extend((self.hubs.len()..committee.numbers()).map(|newcomer| ValidatorId(newcomer as u16)));
+        self.close_at.resize(self.hubs.len(), Time(0));
+        let mut successors = BTreeMap::new();
+        for member in committee.validators() {
+            let hub = &mut self.hubs[member.index()];
+            if !committee.has(*hub) {
+                *hub = *successors.entry(*hub).or_insert(member);
+            }
+        }
+        self.homes.clone_from(&self.hubs);
+        self.next_review = Time(0);
+    }
+
     pub fn review(
         &mut self,
         now: Time,
@@ -74,8 +90,8 @@ impl Sites {
             }
             hubs.extend((self.hubs[index] == validator).then_some(validator));
         }
-        // A slow machine's queues make it look far from everybody. As a site of its own it would cost each dealer one
-        // more copy, and a few such sites would keep an author from dealing at all.
+        // A slow machine's queues make it look far from everybody. As a site of its own it would cost each disperser one
+        // more copy, and a few such sites would keep an author from dispersing at all.
         self.homes.clone_from(&self.hubs);
         let is_alone = |hub: &ValidatorId| self.hubs.iter().filter(|its| *its == hub).count() == 1;
         let strays: ValidatorSet = slow.iter().filter(is_alone).collect();
@@ -84,7 +100,7 @@ impl Sites {
             let nearest = hosts.filter_map(|hub| Some((distance(hub, stray)?, hub))).min();
             self.homes[stray.index()] = nearest.map_or(stray, |(_, hub)| hub);
         }
-        // With more sites than this there are no circles.
+        // With more sites than this there are no groups.
         let hubs =
             if hubs.len() * 2 > self.committee.size() + strays.len() * 2 { &[][..] } else { &hubs[..] };
         let pairs = hubs.iter().flat_map(|&one| hubs.iter().map(move |&other| (one, other)));
@@ -100,79 +116,79 @@ impl Sites {
         }
     }
 
-    /// The circles of the `live` for a plan of `author`'s, or none if relays would save little.
+    /// The relay groups of the `live` for a plan of `author`'s, or none if relays would save little.
     ///
-    /// A piece costs a packet for each member of a circle, and a vote one for each circle. So a large site is split
-    /// into circles of about the square root of the network's size.
-    pub fn circles<D: Ord + Default>(
+    /// A shard costs a packet for each member of a relay group, and a vote one for each group. So a large site is split
+    /// into relay groups of about the square root of the network's size.
+    pub fn groups<D: Ord + Default>(
         &self,
         author: ValidatorId,
         live: ValidatorSet,
         sound: ValidatorSet,
         demerit: impl Fn(ValidatorId) -> D,
-    ) -> Vec<Circle> {
+    ) -> Vec<RelayGroup> {
         let mut sites = BTreeMap::<_, Vec<_>>::new();
         (0..)
             .zip(&self.homes)
             .for_each(|(member, hub)| sites.entry(hub).or_default().push(ValidatorId(member)));
         let size_max = (self.committee.size().isqrt() * 3 / 2).max(VALIDATORS_MIN);
-        let mut circles = Vec::new();
+        let mut groups = Vec::new();
         for site in sites.values() {
             let parts = site.len().div_ceil(size_max);
             for part in 0..parts {
                 let members = site[part..].iter().step_by(parts).copied();
                 let members: Vec<_> = members.filter(|&its| its == author || live.contains(its)).collect();
-                let place = if members.contains(&author) { 0 } else { circles.len() };
+                let place = if members.contains(&author) { 0 } else { groups.len() };
                 if !members.is_empty() {
-                    circles.insert(place, circle(members, author, sound, &demerit));
+                    groups.insert(place, group(members, author, sound, &demerit));
                 }
             }
         }
-        if self.committee.size() < VALIDATORS_MIN || circles.len() * 2 > live.len() {
+        if self.committee.size() < VALIDATORS_MIN || groups.len() * 2 > live.len() {
             return Vec::new();
         }
-        self.choose_dealers(&mut circles, author);
-        circles
+        self.choose_dispersers(&mut groups, author);
+        groups
     }
 
-    /// Puts first the circle nearest to the `author` that has enough relays to deal.
-    fn choose_dealers(&self, circles: &mut [Circle], author: ValidatorId) {
-        let most = circles.iter().map(|circle| circle.relays.len()).max().unwrap_or(0);
-        let is_able = |circle: &Circle| {
-            circle.can_deal_to(circles.len() - 1)
-                && circle.relays.len() * 2 >= most
-                && !circle.relays.contains(&author)
+    /// Puts first the relay group nearest to the `author` that has enough relays to disperse.
+    fn choose_dispersers(&self, groups: &mut [RelayGroup], author: ValidatorId) {
+        let most = groups.iter().map(|group| group.relays.len()).max().unwrap_or(0);
+        let is_able = |group: &RelayGroup| {
+            group.can_disperse_to(groups.len() - 1)
+                && group.relays.len() * 2 >= most
+                && !group.relays.contains(&author)
         };
-        let able = (0..circles.len()).filter(|&place| is_able(&circles[place]));
-        if let Some(place) = able.min_by_key(|&place| self.between(author, circles[place].relays[0])) {
-            circles[..=place].rotate_right(1);
+        let able = (0..groups.len()).filter(|&place| is_able(&groups[place]));
+        if let Some(place) = able.min_by_key(|&place| self.between(author, groups[place].relays[0])) {
+            groups[..=place].rotate_right(1);
         }
     }
 }
 
-/// Makes the `leader` a circle of its own, if it is abroad and the dealers can serve one more. No batch is proposed before the
-/// leader has it, and its pieces then pass one machine that may be slow and not two.
-pub fn single_out(leader: ValidatorId, circles: &mut Vec<Circle>) {
-    let count = circles.len();
-    if let Some((home, abroad)) = circles.split_first_mut()
-        && home.can_deal_to(count)
-        && let Some(circle) = abroad.iter_mut().find(|circle| circle.rest.contains(&leader))
+/// Makes the `leader` a relay group of its own, if it is abroad and the dispersers can serve one more. No batch is proposed before the
+/// leader has it, and its shards then pass one machine that may be slow and not two.
+pub fn single_out(leader: ValidatorId, groups: &mut Vec<RelayGroup>) {
+    let count = groups.len();
+    if let Some((home, abroad)) = groups.split_first_mut()
+        && home.can_disperse_to(count)
+        && let Some(group) = abroad.iter_mut().find(|group| group.rest.contains(&leader))
     {
-        circle.rest.retain(|member| *member != leader);
-        circles.push(Circle { relays: vec![leader], rest: Vec::new() });
+        group.rest.retain(|member| *member != leader);
+        groups.push(RelayGroup { relays: vec![leader], rest: Vec::new() });
     }
 }
 
-/// All with no demerit serve, and those with the least make up half of the circle. The author is busy enough, so it
+/// All with no demerit serve, and those with the least make up half of the relay group. The author is busy enough, so it
 /// serves only where it is alone.
 ///
 /// A few that are not `sound` are spared too. Many are a sign that the work is too much, and fewer would do it worse.
-fn circle<D: Ord + Default>(
+fn group<D: Ord + Default>(
     mut relays: Vec<ValidatorId>,
     author: ValidatorId,
     sound: ValidatorSet,
     demerit: impl Fn(ValidatorId) -> D,
-) -> Circle {
+) -> RelayGroup {
     let is_flawless = |&&member: &&ValidatorId| sound.contains(member) && demerit(member) == D::default();
     let spares = relays.iter().filter(is_flawless).count() >= relays.len() * 3 / 4;
     let demerit = |member| (demerit(member), spares && !sound.contains(member));
@@ -183,7 +199,7 @@ fn circle<D: Ord + Default>(
     // A new order alone should make no new plan.
     relays.sort_unstable();
     rest.sort_unstable();
-    Circle { relays, rest }
+    RelayGroup { relays, rest }
 }
 
 #[cfg(test)]
@@ -195,7 +211,7 @@ mod tests {
     fn a_site_outlasts_a_busy_spell_but_not_a_move() {
         let (committee, mut now) = (Committee::new(20), Time(0));
         let mut sites = Sites::new(committee);
-        let mut circles_after = |seconds: u32, within_site| {
+        let mut groups_after = |seconds: u32, within_site| {
             for _ in 0..seconds {
                 now = now + ms(1000);
                 sites.review(now, ValidatorSet::default(), |one, other| {
@@ -203,8 +219,27 @@ mod tests {
                 });
             }
             let all = committee.validators().collect();
-            sites.circles(ValidatorId(0), all, all, |_| ()).len()
+            sites.groups(ValidatorId(0), all, all, |_| ()).len()
         };
-        assert_eq!([circles_after(2, 1), circles_after(20, 60), circles_after(20, 60)], [4, 4, 0]);
+        assert_eq!([groups_after(2, 1), groups_after(20, 60), groups_after(20, 60)], [4, 4, 0]);
+    }
+
+    #[test]
+    fn sites_outlast_a_change_of_members_on_busy_machines() {
+        let first = Committee::new(20);
+        let without_hub =
+            |numbers| Committee::without(numbers, [ValidatorId(0)].into_iter().collect()).unwrap();
+        let mut sites = Sites::new(first);
+        let mut groups_among = |committee: Committee, within_site, second: u32| {
+            sites.reseat(committee);
+            sites.review(Time(0) + ms(1000) * second, ValidatorSet::default(), |one, other| {
+                Some(ms(if one.0 % 4 == other.0 % 4 { within_site } else { 70 }))
+            });
+            let all = committee.validators().collect();
+            sites.groups(ValidatorId(1), all, all, |_| ()).len()
+        };
+        assert_eq!(groups_among(first, 1, 1), 4);
+        assert_eq!(groups_among(without_hub(20), 10, 2), 4);
+        assert_eq!(groups_among(without_hub(21), 10, 3), 5);
     }
 }

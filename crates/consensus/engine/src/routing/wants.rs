@@ -1,20 +1,20 @@
-//! The parcels of one author that are known of and not yet rebuilt, and when to ask for each.
+//! The payloads of one author that are known of and not yet rebuilt, and when to ask for each.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Time, ValidatorId};
 
-use crate::tuning::{PIECE_GRACE, PIECE_PATIENCE, RELAY_PATIENCE};
+use crate::tuning::{RELAY_PATIENCE, SHARD_GRACE, SHARD_PATIENCE};
 
 /// A longer gap is an outage, which catching up mends.
 const GAP_MAX: u64 = 64;
-/// So much of the share of parcels that had to be repaired is left after each parcel.
+/// So much of the share of payloads that had to be repaired is left after each payload.
 const KEPT: f32 = 0.875;
 
 #[derive(Clone, Copy)]
 pub struct Want {
-    /// When a piece last came that it may have been queued behind.
+    /// When a shard last came that it may have been queued behind.
     since: Time,
     /// Who was last asked, and until when it has to answer.
     pub asked: Option<(ValidatorId, Time)>,
@@ -24,13 +24,13 @@ pub struct Want {
 #[derive(Default)]
 pub struct Wants {
     by_serial: BTreeMap<u64, Want>,
-    /// The newest parcels that are known of, of which a piece has come, and that are whole.
+    /// The newest payloads that are known of, of which a shard has come, and that are whole.
     newest: u64,
     begun: u64,
     whole: u64,
-    /// The share of the last parcels that a helper has completed.
+    /// The share of the last payloads that a helper has completed.
     repaired: f32,
-    /// The parcels from this one on have come flat. The last pieces of such a one may take so long.
+    /// The payloads from this one on have come flat. The last shards of such a one may take so long.
     flat_from: Option<u64>,
     pub flat_spread: Duration,
 }
@@ -40,7 +40,7 @@ impl Wants {
         Self { newest: serial, ..Self::default() }
     }
 
-    /// No further parcel up to `serial` will be wanted.
+    /// No further payload up to `serial` will be wanted.
     pub fn skip_to(&mut self, serial: u64) {
         self.newest = self.newest.max(serial);
     }
@@ -55,7 +55,7 @@ impl Wants {
         {}
     }
 
-    /// Notes that the parcels up to `serial` have been dealt, and returns how many of them are new.
+    /// Notes that the payloads up to `serial` have been dispersed, and returns how many of them are new.
     pub fn expect(&mut self, now: Time, serial: u64) -> u32 {
         let unseen = self.newest.max(serial.saturating_sub(GAP_MAX))..serial;
         let want = Want { since: now, asked: None, attempts: 0 };
@@ -67,9 +67,9 @@ impl Wants {
         unseen.count() as u32
     }
 
-    /// Pieces queue behind each other, so while they keep coming no later parcel is overdue. One that has been
-    /// overtaken shows no queue, and a trickle of such pieces must not put off the asking.
-    pub fn note_piece(&mut self, now: Time, serial: u64, is_flat: bool) {
+    /// Shards queue behind each other, so while they keep coming no later payload is overdue. One that has been
+    /// overtaken shows no queue, and a trickle of such shards must not put off the asking.
+    pub fn note_shard(&mut self, now: Time, serial: u64, is_flat: bool) {
         if serial >= self.begun {
             self.flat_from = self.flat_from.filter(|_| is_flat || serial == self.begun);
             self.begun = serial;
@@ -94,8 +94,8 @@ impl Wants {
         self.by_serial.get(&serial)?.asked.map(|(helper, _)| helper)
     }
 
-    /// Asking for pieces that are only late would load those that are too busy already. So the wait is the shorter, the
-    /// better other parcels show that these are lost.
+    /// Asking for shards that are only late would load those that are too busy already. So the wait is the shorter, the
+    /// better other payloads show that these are lost.
     fn due_of(&self, serial: u64, want: &Want, reserve: Duration) -> Time {
         let patience = match () {
             () if self.flat_from.is_some_and(|first| serial >= first) => self.flat_spread + RELAY_PATIENCE,
@@ -103,10 +103,10 @@ impl Wants {
                 || self.repaired > 0.25 && serial <= self.begun
                 || self.is_mostly_repaired() =>
             {
-                PIECE_GRACE
+                SHARD_GRACE
             }
             () if serial < self.begun => RELAY_PATIENCE,
-            () => PIECE_PATIENCE,
+            () => SHARD_PATIENCE,
         };
         // The relays have time to draw on their reserves first.
         want.asked.map_or(want.since + reserve * 2 + patience, |(_, until)| until)

@@ -1,7 +1,7 @@
 //! Asks peers that claim to be ahead for certified stretches of the chain.
 //! A claim only chooses whom to ask: nothing is believed without its certificate.
 
-use switchyard_types::*;
+use switchyard_types::{Sequence, Time, ValidatorId, ValidatorSet};
 
 use super::fetcher::Fetching;
 use super::requester::{Item, Requester, Sources, patience};
@@ -53,7 +53,7 @@ impl CatchUp {
         let gathered = tree.gathering().filter(|node| node.is_final());
         let backlog_bytes: usize = gathered.map(|node| node.proposal.batch_bytes()).sum();
         let least = if requester.has_backlog { FETCH_BYTES_MAX } else { BACKLOG_BYTES };
-        requester.has_backlog = context.is_behind || is_off_stream || backlog_bytes > least;
+        requester.set_backlog(context.is_behind || is_off_stream || backlog_bytes > least, context.load);
         // Room that only undecided forks fill is no reason to wait: a certificate is what frees it.
         let gathering = reach > position.sequence;
         let stuck = gathering && now - self.moved > CATCH_UP_STUCK;

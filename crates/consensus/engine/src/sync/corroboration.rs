@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use switchyard_types::*;
+use switchyard_types::{
+    Decision, Digest, EpochNumber, Frontier, Header, Height, SEALED_LISTED_MAX, Sequence, Time, ValidatorId,
+    ValidatorSet,
+};
 
 use crate::wire::Landmark;
 
@@ -50,7 +53,7 @@ impl Corroboration {
         self.kept.contains(block)
     }
 
-    /// Only a loss of version 5 lists the blocks between its base and the last certified one.
+    /// Only a rollback of version 5 lists the blocks between its base and the last certified one.
     pub fn take_headers(&mut self, headers: &[Header]) {
         for header in headers {
             if self.kept.len() <= 2 * SEALED_LISTED_MAX && self.is_kept(&header.hash()) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{BatchId, Height, Sequence, Time, ValidatorId, ValidatorSet};
 
 use super::catch_up::CatchUp;
 use super::requester::{Item, Requester, Sources, round_trip};
@@ -15,7 +15,7 @@ use crate::peers::Peers;
 use crate::tuning::{FETCH_POLL, FETCH_REST_PER_BATCH, LARGE_BATCH_GRACE, REORDER_GRACE};
 use crate::voting::outbox::Outbox;
 use crate::wire::dialect::LAGGARDS_WIRE_MIN;
-use crate::wire::{DEALT_BYTES_MIN, FETCH_BYTES_MAX, Message, Offer, Position, Request};
+use crate::wire::{DISPERSED_BYTES_MIN, FETCH_BYTES_MAX, Message, Offer, Position, Request};
 
 const PROPOSALS_ASKED_MAX: usize = 8;
 /// A batch up to this size takes no time to speak of on the wires.
@@ -47,10 +47,12 @@ pub struct Fetching<'a> {
     pub patience: Duration,
     /// A validator that has just started is sure to have missed whatever its peers hold beyond it.
     pub has_just_started: bool,
-    /// So is one that is sent no pieces.
+    /// So is one that is sent no shards.
     pub is_off_stream: bool,
     /// The origins of a large part of what it has lately committed.
     pub busy: ValidatorSet,
+    /// The bytes a second that it has lately committed.
+    pub load: usize,
     /// The only peers whose certified chains it may take for its own, if not all will do.
     pub guides: Option<ValidatorSet>,
 }
@@ -227,7 +229,7 @@ fn sources_of_batches(context: &Fetching, node: &Node) -> Sources {
     let is_committed = node.is_final() || is_common;
     let holders = reached.iter().filter(|_| is_committed).chain(node.backers.iter()).collect();
     // One that has only just started knows of no busy origin yet.
-    let large = node.proposal.batches.iter().filter(|batch| batch.id.bytes as usize >= DEALT_BYTES_MIN);
+    let large = node.proposal.batches.iter().filter(|batch| batch.id.bytes as usize >= DISPERSED_BYTES_MIN);
     let senders = large.map(|batch| batch.source).chain([node.proposal.proposer]);
     Sources {
         busiest: senders.chain(context.busy.iter()).collect(),

@@ -1,8 +1,8 @@
-//! Tells apart the chains that a recovery leaves: the one that stands, and one whose blocks were given up.
+//! Tells apart the chains that a recovery leaves: the canonical one, and one whose blocks were given up.
 //!
 //! Both may have a block at one height, and an epoch with one number. But a recovery begins an era, so of two
 //! validators on different chains, the one in the later epoch can rule the other's position out. The chain that has
-//! passed all the other's recoveries stands. That is learnt from its handoffs, which one peer can show, or from what
+//! passed all the other's recoveries is canonical. That is learnt from its handoffs, which one peer can show, or from what
 //! the validator remembers beside its mark.
 //!
 //! Where no proof decides, because it does not fit a frame or the recoveries are unrelated, it takes
@@ -11,7 +11,10 @@
 use std::time::Duration;
 
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    Approved, Committee, Decision, EpochChain, EpochNumber, Era, Handoff, Precedence, RecoveryId, Statement,
+    Time, ValidatorId, ValidatorSet, encode,
+};
 
 use crate::Map;
 use crate::wire::{Lineage, Position};
@@ -21,7 +24,7 @@ const PROOF_REPEAT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Lineages {
     /// The peers whose words count, once the members have changed.
-    company: Option<Committee>,
+    latest_committee: Option<Committee>,
     /// Each peer whose last position is on another chain, with that position.
     strays: Vec<(ValidatorId, Position)>,
     /// The peers whose chains hold a recovery that this validator's lacks, by their word, with their newest.
@@ -31,7 +34,7 @@ pub struct Lineages {
     /// The chain with the latest recovery that is proved, if this validator's own lacks that.
     later: Option<EpochChain>,
     /// The latest decision by which the members give up whatever they cannot find.
-    loss_accepted: Option<Decision>,
+    rollback_accepted: Option<Decision>,
     /// What each peer has last said of its chain.
     words: Map<ValidatorId, Lineage>,
     /// The chain that its record held at this start.
@@ -42,8 +45,8 @@ pub struct Lineages {
 }
 
 /// For this validator's own chain, whose handoffs show more than its position.
-pub fn has_parted((epochs, own): (&EpochChain, Position), standing: &EpochChain) -> bool {
-    epochs.last_kept_by(standing, own.height, None).is_some()
+pub fn has_parted((epochs, own): (&EpochChain, Position), canonical: &EpochChain) -> bool {
+    epochs.last_kept_by(canonical, own.height, None).is_some()
 }
 
 /// For a peer, of which only the position is known.
@@ -76,21 +79,21 @@ pub fn proof_of_recovery(epochs: &EpochChain, era: Era) -> Vec<Handoff> {
 
 impl Lineages {
     /// Forgets what the leavers have said.
-    pub fn reseat(&mut self, company: Committee) {
-        self.company = Some(company);
-        self.words.retain(|peer, _| company.has(*peer));
-        self.recovered.retain(|peer, _| company.has(*peer));
-        self.disowning = self.disowning.iter().filter(|peer| company.has(*peer)).collect();
+    pub fn reseat(&mut self, latest_committee: Committee) {
+        self.latest_committee = Some(latest_committee);
+        self.words.retain(|peer, _| latest_committee.has(*peer));
+        self.recovered.retain(|peer, _| latest_committee.has(*peer));
+        self.disowning = self.disowning.iter().filter(|peer| latest_committee.has(*peer)).collect();
     }
 
     /// How many peers must say that they have gone beyond `chain`. An honest one will do if every recovery that `chain` has not
     /// passed is a later one. Otherwise that peer may itself have been left behind, on an unrelated recovery, so it takes
     /// a live quorum.
     fn words_needed(&self, chain: &EpochChain) -> usize {
-        let company = self.company.unwrap_or(chain.current().committee());
+        let latest_committee = self.latest_committee.unwrap_or(chain.current().committee());
         match chain.newest_recovery() {
-            Some(RecoveryId::Named(_)) => company.quorum(chain.current().model),
-            _ => company.liars_max() + 1,
+            Some(RecoveryId::Named(_)) => latest_committee.quorum(chain.current().model),
+            _ => latest_committee.liars_max() + 1,
         }
     }
 
@@ -162,7 +165,7 @@ impl Lineages {
 
     pub fn take_decision(&mut self, decision: &Decision) {
         if decision.accepts_loss {
-            self.loss_accepted = Some(decision.clone());
+            self.rollback_accepted = Some(decision.clone());
         }
     }
 
@@ -175,26 +178,26 @@ impl Lineages {
     }
 
     /// The later chain, unless the members have decided to do without it, or the peers have gone beyond it.
-    fn standing(&self) -> Option<&EpochChain> {
+    fn canonical(&self) -> Option<&EpochChain> {
         let later = self.later.as_ref()?;
-        let loss = self.loss_accepted.as_ref().zip(later.newest_recovery());
-        let is_forsaken = loss.is_some_and(|(decision, newest)| decision.comes_after(newest));
+        let rollback = self.rollback_accepted.as_ref().zip(later.newest_recovery());
+        let is_forsaken = rollback.is_some_and(|(decision, newest)| decision.comes_after(newest));
         (!is_forsaken && !self.is_outvoted(later)).then_some(later)
     }
 
-    /// Whether the chain that stands lacks the newest block of this validator, which has these `epochs`.
+    /// Whether the canonical chain lacks the newest block of this validator, which has these `epochs`.
     pub fn is_given_up(&self, epochs: &EpochChain, own: Position) -> bool {
-        self.standing().is_some_and(|standing| has_parted((epochs, own), standing))
+        self.canonical().is_some_and(|canonical| has_parted((epochs, own), canonical))
     }
 
-    /// The chain that stands, if this validator can still follow it.
+    /// The canonical chain, if this validator can still follow it.
     pub fn ahead(&self, epochs: &EpochChain, own: Position) -> Option<&EpochChain> {
-        self.standing().filter(|standing| !has_parted((epochs, own), standing))
+        self.canonical().filter(|canonical| !has_parted((epochs, own), canonical))
     }
 
-    /// Whether a validator at `own` would leave the chain that stands by this certificate.
+    /// Whether a validator at `own` would leave the canonical chain by this certificate.
     pub fn rules_out(&self, epochs: &EpochChain, own: Position, seal: &Statement) -> bool {
-        self.ahead(epochs, own).is_some_and(|standing| standing.rules_out_seal(own.epoch, seal))
+        self.ahead(epochs, own).is_some_and(|canonical| canonical.rules_out_seal(own.epoch, seal))
     }
 
     /// Whether `peer` names a recovery that no proved chain has passed.
@@ -255,9 +258,9 @@ impl Lineages {
         // Validators that are all on a chain that was given up may still level with each other, for a decision.
         let is_before =
             |later: &EpochChain| news_to(later).is_none() && lineage.recovery != later.newest_recovery();
-        let has_left = |standing: &EpochChain| {
-            is_before(standing)
-                && (!standing.has_era(position.era) || is_on_another_chain(standing, position))
+        let has_left = |canonical: &EpochChain| {
+            is_before(canonical)
+                && (!canonical.has_era(position.era) || is_on_another_chain(canonical, position))
         };
         let is_given_up = self.ahead(epochs, own).is_some_and(has_left);
         !is_stray && !is_disowned && !is_given_up
@@ -268,7 +271,7 @@ impl Lineages {
     pub fn is_stranded(&self, epochs: &EpochChain, own: Position) -> bool {
         let is_held =
             |later: &EpochChain| self.recovered.values().any(|its| later.handoffs().has_passed(*its));
-        self.is_given_up(epochs, own) && self.standing().is_some_and(is_held)
+        self.is_given_up(epochs, own) && self.canonical().is_some_and(is_held)
             || self.disowning.len() >= self.words_needed(epochs)
     }
 

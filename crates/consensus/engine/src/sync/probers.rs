@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Committee, Digest, Time, ValidatorId};
 
 pub struct Probers {
     spacing: Duration,

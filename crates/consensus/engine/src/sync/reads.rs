@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Attestation, Attestations, Digest, EpochChain, Era, FreshnessProof, Height, Time, ValidatorId,
+    ValidatorSet,
+};
 
 use crate::tuning::{PROBE_REPEAT, READ_PATIENCE};
 use crate::{ReadQuestion, ReadVerdict};
@@ -30,10 +33,10 @@ pub struct Reads {
     unprobed: Option<ReadQuestion>,
     probes: VecDeque<Probe>,
     last_sent: Option<Time>,
-    /// The newest questions that want the latest state, that have had their verdict on it, and that know the chain to stand.
+    /// The newest questions that want the latest state, that have had their verdict on it, and that know the chain to be canonical.
     latest_wanted: u64,
     latest_settled: u64,
-    standing_settled: u64,
+    canonical_settled: u64,
     /// The answers are of this era's generation, and count under its keys.
     era: Era,
     /// Those that have spoilt a batch of signatures. Theirs are checked singly, so each can do that only once.
@@ -49,7 +52,7 @@ impl Reads {
             last_sent: None,
             latest_wanted: 0,
             latest_settled: 0,
-            standing_settled: 0,
+            canonical_settled: 0,
             era: Era::default(),
             forgers: ValidatorSet::default(),
         }
@@ -116,8 +119,8 @@ impl Reads {
     /// The newest question that has a new verdict, with the chain certified up to `certified`.
     pub fn take_proved(&mut self, certified: Height, epochs: &EpochChain) -> Option<(u64, ReadVerdict)> {
         self.follow(epochs);
-        let Self { probes, latest_settled, standing_settled, forgers, .. } = self;
-        probes.retain(|probe| probe.token > *standing_settled || probe.latest_wanted > *latest_settled);
+        let Self { probes, latest_settled, canonical_settled, forgers, .. } = self;
+        probes.retain(|probe| probe.token > *canonical_settled || probe.latest_wanted > *latest_settled);
         let (quorum, attesters) = (epochs.current().quorum(), epochs.attesters_needed(epochs.current()));
         probes.iter_mut().rev().find_map(|probe| {
             let verdict = if probe.latest_wanted > *latest_settled
@@ -125,12 +128,12 @@ impl Reads {
             {
                 *latest_settled = probe.token;
                 ReadVerdict::Fresh(certified, proof)
-            } else if probe.token > *standing_settled {
-                ReadVerdict::Stands(probe.prove(attesters, |_| true, epochs, forgers)?)
+            } else if probe.token > *canonical_settled {
+                ReadVerdict::Canonical(probe.prove(attesters, |_| true, epochs, forgers)?)
             } else {
                 return None;
             };
-            *standing_settled = probe.token.max(*standing_settled);
+            *canonical_settled = probe.token.max(*canonical_settled);
             Some((probe.token, verdict))
         })
     }

@@ -4,7 +4,10 @@
 use std::time::Duration;
 
 use switchyard_protocol::Reported;
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Commit, Committee, Decision, Entry, Epoch, FaultModel, Mark, Outcome, ProposalId, Rejoin,
+    StartId, Step, Time, ValidatorId, start_id,
+};
 
 use crate::Phase;
 use crate::tuning::{FULL_QUORUM_WAIT, REJOIN_REPEAT};
@@ -46,7 +49,7 @@ pub struct Recovery {
     /// How old that id was when this engine started.
     earlier_uptime: Duration,
     has_voted: bool,
-    /// It follows only because it has sealed a decision without loss, and so has forgotten nothing.
+    /// It follows only because it has sealed a decision without a rollback, and so has forgotten nothing.
     pub follows_intact: bool,
     /// The members want it to take part in a recovery.
     pub is_summoned: bool,

@@ -3,18 +3,20 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_limits::Debt;
+use switchyard_types::{Committee, Handoff, SEALED_LISTED_MAX, Slot, Time, ValidatorId};
 
 use super::lineage::proof_of_recovery;
 use crate::budget::{REQUESTS_BYTES_PER_PEER_MAX, SERVING_BYTES_MAX, serving_time};
 use crate::chain::Chain;
 use crate::mempool::Mempool;
-use crate::peers::debt::Debt;
 use crate::tuning::SERVING_BURST;
 use crate::wire::{Lane, Message, Position, Request, take_newest};
 
 /// What even an empty answer is charged.
 const ANSWER_BYTES_MIN: usize = 8 << 10;
+/// A guiding request goes first, and need not wait until the last answers are paid off. The peer's rate stays the same.
+const GUIDING_BURST: Duration = Duration::from_millis(500);
 
 fn bytes_of(request: &Request) -> usize {
     let listed = match request {
@@ -24,6 +26,11 @@ fn bytes_of(request: &Request) -> usize {
         _ => 0,
     };
     size_of::<Request>() + listed
+}
+
+/// Whether the asker needs the answer to know what else to ask for, or to commit what it has. Such an answer is small.
+fn is_guiding(request: &Request) -> bool {
+    matches!(request, Request::Stretch { .. } | Request::Waypoints { .. } | Request::Proposal { .. })
 }
 
 /// So many handoffs fit a frame, and the asker's allowance for signature checks.
@@ -37,9 +44,9 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
     match *request {
         Request::Proposal { proposal, after } => {
             let ancestry = chain.tree.ancestry(proposal).map(|node| node.proposal.clone());
-            let mut line: Vec<_> = ancestry.take_while(|proposal| proposal.sequence > after).collect();
-            line.reverse();
-            let proposals = Some(take_newest(&mut line)).filter(|proposals| !proposals.is_empty());
+            let mut uplink: Vec<_> = ancestry.take_while(|proposal| proposal.sequence > after).collect();
+            uplink.reverse();
+            let proposals = Some(take_newest(&mut uplink)).filter(|proposals| !proposals.is_empty());
             let message = |proposals| Message::Proposals { epoch: own_epoch, proposals, certificate: None };
             Some(proposals.map(message).into_iter().collect())
         }
@@ -135,14 +142,19 @@ impl Server {
             self.turns.push_back(peer);
         }
         asker.queue_bytes += bytes_of(&request);
-        asker.queue.push_back(request);
+        let place = match is_guiding(&request) {
+            true => asker.queue.iter().take_while(|its| is_guiding(its)).count(),
+            false => asker.queue.len(),
+        };
+        asker.queue.insert(place, request);
         true
     }
 
     fn turn_of(&self, peer: ValidatorId) -> Option<Time> {
         let asker = &self.askers[peer.index()];
         let has_room = (self.in_service + 1) * self.answer_bytes_max <= SERVING_BYTES_MAX;
-        (has_room && !asker.in_service).then(|| asker.debt.falls_to(SERVING_BURST))
+        let burst = if asker.queue.front().is_some_and(is_guiding) { GUIDING_BURST } else { SERVING_BURST };
+        (has_room && !asker.in_service).then(|| asker.debt.falls_to(burst))
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -171,10 +183,10 @@ impl Server {
         1 + self.askers.iter().enumerate().filter(is_rival).count()
     }
 
-    /// `cost_bytes` is what was sent, or what was read from disk if that is more. `line_time` is how long the answer takes at
-    /// the peer's share of the line.
-    pub fn finish(&mut self, now: Time, peer: ValidatorId, cost_bytes: usize, line_time: Duration) {
-        let cost = serving_time(self.committee, cost_bytes.max(ANSWER_BYTES_MIN)).max(line_time);
+    /// `cost_bytes` is what was sent, or what was read from disk if that is more. `uplink_time` is how long the answer takes at
+    /// the peer's share of the uplink.
+    pub fn finish(&mut self, now: Time, peer: ValidatorId, cost_bytes: usize, uplink_time: Duration) {
+        let cost = serving_time(self.committee, cost_bytes.max(ANSWER_BYTES_MIN)).max(uplink_time);
         let asker = &mut self.askers[peer.index()];
         self.in_service -= usize::from(std::mem::take(&mut asker.in_service));
         asker.debt.charge(now, cost);
@@ -188,19 +200,38 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{EpochNumber, Era, Sequence};
+
     use super::*;
     use crate::ms;
 
     #[test]
-    fn askers_share_what_a_full_line_leaves_for_answers() {
-        let answers_in_ten_seconds = |askers: u16, line_time: Duration| {
+    fn a_stretch_passes_the_batches_that_wait_for_their_share_and_comes_out_of_that_share() {
+        let (mut server, peer, epoch) = (Server::new(Committee::new(7)), ValidatorId(1), EpochNumber(1));
+        let batches = Request::Bundle { epoch, sequence: Sequence(1), batches: Vec::new() };
+        let stretch = Request::Stretch { epoch, after: Sequence(1), gap: None };
+        [&batches, &batches].into_iter().for_each(|request| _ = server.enqueue(peer, request.clone()));
+        let mut served = Vec::new();
+        for _ in 0..5 {
+            if let Some((_, request)) = server.start(Time(0)) {
+                server.finish(Time(0), peer, 0, ms(200));
+                served.push(request);
+            }
+            server.enqueue(peer, stretch.clone());
+        }
+        assert_eq!(served, [batches, stretch.clone(), stretch]);
+    }
+
+    #[test]
+    fn askers_share_what_a_full_uplink_leaves_for_answers() {
+        let answers_in_ten_seconds = |askers: u16, uplink_time: Duration| {
             let (mut server, mut answers) = (Server::new(Committee::new(7)), 0);
             for now in (0..1000).map(|tick| Time(0) + ms(10) * tick) {
                 for peer in (0..askers).map(ValidatorId) {
                     server.enqueue(peer, Request::Recovery { era: Era::default() });
                 }
                 while let Some((peer, _)) = server.start(now) {
-                    server.finish(now, peer, 10_000, line_time * server.sharers_with(now, peer) as u32);
+                    server.finish(now, peer, 10_000, uplink_time * server.sharers_with(now, peer) as u32);
                     answers += 1;
                 }
             }

@@ -13,7 +13,7 @@
 //!
 //! Nobody lies in a crash epoch, and one peer alone may hold its newest block. So there one peer's word will do.
 
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Time, ValidatorId, ValidatorSet};
 
 use super::fetcher::Fetching;
 use super::requester::patience;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Sequence, Time, ValidatorId, ValidatorSet};
 
 use super::fetcher::Fetching;
 use super::requester::patience;

@@ -1,6 +1,6 @@
 //! How much one peer may be asked for at a time: twice what it has lately sent in a round trip.
 //!
-//! The window thus doubles in each round trip until answers queue, at the peer or on the line. All that is asked for has its
+//! The window thus doubles in each round trip until answers queue, at the peer or on the uplink. All that is asked for has its
 //! room in the tree already.
 
 use std::time::Duration;
@@ -41,10 +41,15 @@ pub struct Departure {
 }
 
 impl Window {
-    /// Only a backlog widens the window, since only then is the whole line's speed kept to as well.
+    /// Only a backlog widens the window, since only then is the whole uplink's speed kept to as well.
     pub fn has_room(&self, has_backlog: bool) -> bool {
         let bytes = if has_backlog { self.bytes.clamp(BYTES_MIN, BYTES_MAX) } else { BYTES_MIN };
         self.awaited_bytes < bytes && self.awaited_items < ITEMS_MAX
+    }
+
+    /// Whether a further request would wait behind a whole answer.
+    pub fn has_queue(&self) -> bool {
+        self.awaited_bytes >= FETCH_BYTES_MAX / 2
     }
 
     pub fn is_sending(&self, now: Time) -> bool {

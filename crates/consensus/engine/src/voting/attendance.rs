@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Committee, Sequence, Time, ValidatorId, ValidatorSet};
 
 use crate::peers::heartbeat_interval;
 use crate::tuning::ATTENDANCE_SLACK;

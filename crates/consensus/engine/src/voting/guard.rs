@@ -3,7 +3,11 @@
 use std::collections::BTreeMap;
 
 use switchyard_crypto::{Context, Purpose};
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Attestation, Batch, Content, Digest, Epoch, FormatVersion, Generation, Height, ImportStep,
+    KINDS_MAX, Mark, NetworkId, PublicKey, Quorum, Rejoin, SecretKey, Slot, Statement, Submission,
+    SubmissionId, Terms, ValidatorId, Verified, Vote, encode,
+};
 
 use crate::wire::SignedMark;
 
@@ -83,8 +87,8 @@ impl Guard {
         Attestation::sign(&self.network, &self.key, root, generation, sealed)
     }
 
-    /// A parcel binds its author to nothing, so it needs no record.
-    pub fn parcel_signer(&self) -> (NetworkId, SecretKey) {
+    /// A payload binds its author to nothing, so it needs no record.
+    pub fn payload_signer(&self) -> (NetworkId, SecretKey) {
         (self.network, self.key.clone())
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_protocol::{Note, Recipient};
-use switchyard_types::*;
+use switchyard_types::{Checkpoint, EpochNumber, Record, Time, ValidatorId, ValidatorSet, Vote};
 
 use crate::Output;
 use crate::tuning::{STEADY_SYNC_TIME_MAX, SYNC_TIME_MAX};

@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use switchyard_types::*;
+use switchyard_types::{
+    Committee, Epoch, ProofError, ProposalId, Quorum, SEAL, Sequence, Signature, Slot, Statement,
+    ValidatorId, ValidatorSet, Verified, Vote,
+};
 
 use crate::Map;
 use crate::budget::KNOWN_QUORUMS_MAX;
@@ -231,6 +234,8 @@ impl Tally {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{Claim, Digest, EpochChain, FaultModel, Round, TestKey, TestNetwork, Timestamp};
+
     use super::*;
 
     #[test]

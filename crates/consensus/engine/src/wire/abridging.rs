@@ -1,21 +1,21 @@
-//! Leaves out of an author's dealt batches the payers' keys that its peers already know.
+//! Leaves out of an author's dispersed batches the payers' keys that its peers already know.
 //!
-//! The author gives each key a *slot*, tells the key along with the first parcels that use it, and afterwards sends only
+//! The author gives each key a *slot*, tells the key along with the first payloads that use it, and afterwards sends only
 //! the slot's number. Nothing is acknowledged. Each key is told again from time to time, so a peer that has missed one
-//! soon reads on, and fetches what was in the parcels in between as it would lost ones.
+//! soon reads on, and fetches what was in the payloads in between as it would lost ones.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
-use switchyard_types::*;
+use switchyard_types::{Batch, Digest, Glance, Time};
 
-use super::DEALT_BYTES_MIN;
+use super::DISPERSED_BYTES_MIN;
 use super::holds::{BatchKey, Citation, RecentHolds, cited_batch};
 use super::stencils::Stencilled;
 use crate::Map;
-use crate::tuning::PIECE_LIFETIME;
+use crate::tuning::SHARD_LIFETIME;
 
 /// A submission begins with its key.
 type Key = [u8; 32];
@@ -26,8 +26,8 @@ const SLOTS: usize = 2048;
 const NO_SLOT: u16 = u16::MAX;
 /// Flipped in a record's slot if it ends with a [citation](super::holds). Since wire version 9.
 const CITES: u16 = 1 << 14;
-/// No parcel that names a slot is still under way when the slot goes to another key.
-const SLOT_LIFETIME: Duration = PIECE_LIFETIME.saturating_mul(4);
+/// No payload that names a slot is still under way when the slot goes to another key.
+const SLOT_LIFETIME: Duration = SHARD_LIFETIME.saturating_mul(4);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Abridged {
@@ -65,10 +65,10 @@ struct Tenancy {
 }
 
 impl Tenancy {
-    /// A new key's first parcels may be overtaken, or wait to be mended, so it is told with each.
+    /// A new key's first payloads may be overtaken, or wait to be mended, so it is told with each.
     fn tells(&mut self, now: Time, joined: Time) -> bool {
         let is_due =
-            self.told < joined || now - self.since < PIECE_LIFETIME / 2 || now - self.told > PIECE_LIFETIME;
+            self.told < joined || now - self.since < SHARD_LIFETIME / 2 || now - self.told > SHARD_LIFETIME;
         if is_due {
             self.told = now;
         }
@@ -95,7 +95,7 @@ impl Abridger {
 
     pub fn abridge_citing(&mut self, now: Time, batches: &[Batch], holds: &RecentHolds) -> Abridged {
         let batch_lengths = Vec::from_iter(batches.iter().map(|batch| batch.id().bytes));
-        let has_slots = batch_lengths.iter().sum::<u32>() as usize >= DEALT_BYTES_MIN;
+        let has_slots = batch_lengths.iter().sum::<u32>() as usize >= DISPERSED_BYTES_MIN;
         let (mut told, mut slots, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let mut is_told = [false; SLOTS];
         // The records that cite, end to end, and for each its place among all and its range.
@@ -197,9 +197,9 @@ impl ToldKeys {
                 }
                 append_record(&mut bytes)?;
                 if is_citing {
-                    let line = holds.line(*bytes.last_chunk()?)?;
+                    let uplink = holds.line(*bytes.last_chunk()?)?;
                     bytes.truncate(bytes.len() - size_of::<Citation>());
-                    bytes.extend_from_slice(line);
+                    bytes.extend_from_slice(uplink);
                 }
             }
             Batch::new(bytes.into()).ok().filter(|batch| batch.id().bytes == length)
@@ -216,6 +216,10 @@ impl ToldKeys {
 #[cfg(test)]
 mod tests {
     use switchyard_crypto::HashDomain;
+    use switchyard_types::{
+        AccountId, Action, Content, PublicKey, Signature, Submission, SubmissionId, Terms, Timestamp,
+        Transfer, encode,
+    };
 
     use super::*;
     use crate::ms;

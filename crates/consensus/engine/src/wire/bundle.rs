@@ -1,4 +1,4 @@
-//! Batches that a laggard has asked for, in the form that a parcel gives them.
+//! Batches that a laggard has asked for, in the form that a payload gives them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::{Batch, Time, encode};

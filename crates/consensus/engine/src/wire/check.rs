@@ -5,7 +5,7 @@
 //! fetched proposal are not their sender's word: an honest signer has checked them, perhaps under an older release.
 
 use switchyard_protocol::{NOTE_BODY_BYTES_MAX, NOTE_PROPOSALS_MAX, NOTE_QUORUMS_MAX};
-use switchyard_types::*;
+use switchyard_types::{Claim, Committee, EpochNumber, Quorum, Statement, ValidatorId, ValidatorSet, Vote};
 
 use super::{FETCH_BYTES_MAX, Heartbeat, Message, Request, WireNote};
 
@@ -36,7 +36,7 @@ impl Message {
             Self::Heartbeat(heartbeat) => Some(heartbeat.position.epoch),
             Self::Evidence(evidence) => Some(evidence.epoch),
             Self::Plan(plan) => Some(plan.epoch),
-            Self::Piece(piece) => Some(piece.label.epoch),
+            Self::Shard(shard) => Some(shard.label.epoch),
             Self::Lacking { label, .. } | Self::AskCovers(label) => Some(label.epoch),
             _ => None,
         }
@@ -60,11 +60,11 @@ impl Message {
                 members(committee, certificates.iter().flat_map(signers_of))
             }
             Self::Evidence(evidence) => members(committee, [evidence.first.signer, evidence.second.signer]),
-            Self::Piece(piece) => members(committee, [piece.label.author]),
+            Self::Shard(shard) => members(committee, [shard.label.author]),
             Self::Lacking { label, .. } | Self::AskCovers(label) => members(committee, [label.author]),
             Self::FetchedManifest { origin, .. } => members(committee, [*origin]),
             Self::Plan(plan) => {
-                members(committee, plan.circles.iter().flat_map(|circle| circle.members()))?;
+                members(committee, plan.groups.iter().flat_map(|group| group.members()))?;
                 plan.is_sound().then_some(()).ok_or(Unsound::Plan)
             }
             Self::Request(Request::Manifest { origin, .. }) => members(committee, [*origin]),
@@ -99,7 +99,7 @@ impl Message {
             | Self::AskSealed { .. }
             | Self::Sealed { .. }
             | Self::Stored(_)
-            | Self::Errand(_)
+            | Self::ProxiedRequest(_)
             | Self::Pong { .. } => Ok(()),
         }
     }

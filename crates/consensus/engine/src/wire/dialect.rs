@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use switchyard_types::link::Recipient;
 use switchyard_types::{Build, ValidatorId};
 
-use super::Piece;
+use super::Shard;
 use crate::peers::Peers;
 use crate::{Output, Route};
 
@@ -18,7 +18,7 @@ const HEARTBEAT: &[u8] = &[3];
 pub(super) const BUNDLE: &[u8] = &[35];
 const TRIAL_HEARTBEAT: &[u8] = b"\xf0trial";
 
-/// The first wire version whose parcels have tiers.
+/// The first wire version whose payloads have tiers.
 pub const TIERS_WIRE_MIN: u16 = 9;
 /// The first that has bundles, and lets a validator leave the stream.
 pub const LAGGARDS_WIRE_MIN: u16 = 9;
@@ -27,7 +27,7 @@ fn is_trial(wire: u16) -> bool {
     Build::TRIAL.is_some_and(|trial| wire >= trial.wire.newest)
 }
 
-/// Appends `output`, with any frame in the version of the link that it takes. A piece or a bundle that the link's version lacks is lost.
+/// Appends `output`, with any frame in the version of the link that it takes. A shard or a bundle that the link's version lacks is lost.
 pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
     if let Output::Send { to: Recipient::One(peer), frame, .. } = &mut output
         && peers[*peer].wire.is_some_and(is_trial)
@@ -37,12 +37,14 @@ pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
     }
     let cannot_read = |peer: ValidatorId, frame: &[u8]| {
         peers[peer].wire.is_some_and(|wire| wire < TIERS_WIRE_MIN)
-            && (frame.starts_with(BUNDLE) || Piece::shape_in(frame).is_some_and(|shape| shape.is_tiered()))
+            && (frame.starts_with(BUNDLE) || Shard::shape_in(frame).is_some_and(|shape| shape.is_tiered()))
     };
     match &mut output {
         Output::Send { to: Recipient::One(peer), frame, .. } if cannot_read(*peer, frame) => return,
-        Output::Deal(deal) if deal.sends().any(|(dealer, frame)| cannot_read(dealer, frame)) => {
-            deal.route = Route::Nowhere
+        Output::Dispersal(dispersal)
+            if dispersal.sends().any(|(disperser, frame)| cannot_read(disperser, frame)) =>
+        {
+            dispersal.route = Route::Nowhere
         }
         _ => {}
     }

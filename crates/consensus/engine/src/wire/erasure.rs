@@ -1,4 +1,4 @@
-//! The Reed-Solomon code of a parcel's pieces.
+//! The Reed-Solomon code of a payload's shards.
 
 use reed_solomon_simd::Error;
 use reed_solomon_simd::engine::{
@@ -11,8 +11,8 @@ use super::Shape;
 /// Beyond so many pairs of a point and a lost one, the library's way is quicker.
 const PAIRS_MAX: usize = 1 << 18;
 
-/// The library evaluates the polynomial of the lost pieces at all 65,536 points of its field, which takes longer than
-/// all the rest of decoding a usual parcel. This evaluates it only at the pieces' own points.
+/// The library evaluates the polynomial of the lost shards at all 65,536 points of its field, which takes longer than
+/// all the rest of decoding a usual payload. This evaluates it only at the shards' own points.
 struct Sparing(DefaultEngine);
 
 impl Engine for Sparing {
@@ -43,22 +43,22 @@ impl Engine for Sparing {
     }
 }
 
-/// The data of all pieces, end to end: the parcel's `contents`, and then the parity.
+/// The data of all shards, end to end: the payload's `contents`, and then the parity.
 pub fn encode(shape: Shape, mut contents: Vec<u8>) -> Result<Vec<u8>, Error> {
-    let Shape { needed, pieces, data_bytes, .. } = shape;
+    let Shape { needed, shards, data_bytes, .. } = shape;
     contents.resize(needed * data_bytes, 0);
-    let mut encoder = HighRateEncoder::new(needed, pieces - needed, data_bytes, DefaultEngine::new(), None)?;
+    let mut encoder = HighRateEncoder::new(needed, shards - needed, data_bytes, DefaultEngine::new(), None)?;
     contents.chunks(data_bytes).try_for_each(|data| encoder.add_original_shard(data))?;
     encoder.encode()?.recovery_iter().for_each(|parity| contents.extend_from_slice(parity));
     Ok(contents)
 }
 
-/// The parcel's contents, from the `data` of those pieces that have come.
+/// The payload's contents, from the `data` of those shards that have come.
 pub fn decode<'a>(shape: Shape, data: impl Fn(usize) -> Option<&'a [u8]>) -> Result<Vec<u8>, Error> {
-    let Shape { needed, pieces, data_bytes, .. } = shape;
+    let Shape { needed, shards, data_bytes, .. } = shape;
     let mut decoder =
-        HighRateDecoder::new(needed, pieces - needed, data_bytes, Sparing(DefaultEngine::new()), None)?;
-    for (index, data) in (0..pieces).filter_map(|index| Some((index, data(index)?))) {
+        HighRateDecoder::new(needed, shards - needed, data_bytes, Sparing(DefaultEngine::new()), None)?;
+    for (index, data) in (0..shards).filter_map(|index| Some((index, data(index)?))) {
         match index.checked_sub(needed) {
             None => decoder.add_original_shard(index, data)?,
             Some(spare) => decoder.add_recovery_shard(spare, data)?,
@@ -67,9 +67,9 @@ pub fn decode<'a>(shape: Shape, data: impl Fn(usize) -> Option<&'a [u8]>) -> Res
     let (restored, mut contents) = (decoder.decode()?, Vec::with_capacity(needed * data_bytes));
     for index in 0..needed {
         let data = data(index).or_else(|| restored.restored_original(index));
-        contents.extend_from_slice(data.expect("each piece has come or is restored"));
+        contents.extend_from_slice(data.expect("each shard has come or is restored"));
     }
-    contents.truncate(shape.parcel_bytes);
+    contents.truncate(shape.payload_bytes);
     Ok(contents)
 }
 
@@ -80,7 +80,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn any_pieces_rebuild_a_parcel_if_there_are_enough() {
+    fn any_shards_rebuild_a_payload_if_there_are_enough() {
         let noise = HashDomain::new("noise");
         let lengths = [1, 2, 1_200, 1_300, 3_000, 4_700, 20_001, 130_000, 600_000];
         for (bytes, is_tiered) in lengths.into_iter().flat_map(|bytes| [(bytes, false), (bytes, true)]) {
@@ -88,7 +88,7 @@ mod tests {
             noise.expand(&[], &mut contents);
             let coded = encode(shape, contents.clone()).unwrap();
             for draw in 0..20 {
-                let mut order = Vec::from_iter(0..shape.pieces);
+                let mut order = Vec::from_iter(0..shape.shards);
                 order.sort_by_cached_key(|index| noise.hash_value(&(draw, *index)));
                 let from_first = |count: usize| {
                     let data = |index| coded.chunks(shape.data_bytes).nth(index);

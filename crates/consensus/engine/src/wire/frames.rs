@@ -1,20 +1,20 @@
-//! Reading and keeping pieces with no allocation for each.
+//! Reading and keeping shards with no allocation for each.
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use switchyard_types::link::PIECE_FRAME_BYTES;
-use switchyard_types::*;
+use switchyard_types::Signature;
+use switchyard_types::link::SHARD_FRAME_BYTES;
 
-use super::parcel::IS_BARE;
+use super::payload::IS_BARE;
 use super::{Label, Node, Shape};
 
-/// The number of [`super::Message::Piece`].
-const PIECE_KIND: u8 = 15;
+/// The number of [`super::Message::Shard`].
+const SHARD_KIND: u8 = 15;
 const NOT_KEPT: u16 = u16::MAX;
 
-/// A [`super::Piece`] within its frame.
+/// A [`super::Shard`] within its frame.
 #[derive(Clone, Copy, Debug)]
-pub struct PieceFrame<'a> {
+pub struct ShardFrame<'a> {
     pub label: Label,
     pub size: u32,
     pub signature: Option<Signature>,
@@ -24,10 +24,10 @@ pub struct PieceFrame<'a> {
     pub frame: &'a [u8],
 }
 
-impl<'a> PieceFrame<'a> {
-    /// None unless the frame decodes as a piece.
+impl<'a> ShardFrame<'a> {
+    /// None unless the frame decodes as a shard.
     pub fn read(frame: &'a [u8]) -> Option<Self> {
-        let mut rest = frame.strip_prefix(&[PIECE_KIND])?;
+        let mut rest = frame.strip_prefix(&[SHARD_KIND])?;
         let (label, size): (_, u32) = BorshDeserialize::deserialize(&mut rest).ok()?;
         let (signature, index, path, data_bytes) = if size & IS_BARE == 0 {
             let (signature, index, depth): (_, _, u32) = BorshDeserialize::deserialize(&mut rest).ok()?;
@@ -49,12 +49,12 @@ impl<'a> PieceFrame<'a> {
     }
 }
 
-/// Some of one parcel's frames, end to end within a fixed room, and its covers.
+/// Some of one payload's frames, end to end within a fixed room, and its covers.
 #[derive(Clone)]
 pub struct Frames {
     pub shape: Shape,
     bytes: Vec<u8>,
-    /// For each piece, which of the frames it is.
+    /// For each shard, which of the frames it is.
     places: Vec<u16>,
     covers: Vec<Option<Bytes>>,
 }
@@ -65,14 +65,14 @@ impl Frames {
         Self {
             shape,
             bytes: Vec::with_capacity(room * shape.frame_bytes()),
-            places: vec![NOT_KEPT; shape.pieces],
-            covers: vec![None; shape.covers()[1].end - shape.pieces],
+            places: vec![NOT_KEPT; shape.shards],
+            covers: vec![None; shape.covers()[1].end - shape.shards],
         }
     }
 
     /// The frame must be of this shape. It is dropped if there is no room.
     pub fn keep(&mut self, index: usize, frame: &[u8]) {
-        if let Some(cover) = index.checked_sub(self.shape.pieces) {
+        if let Some(cover) = index.checked_sub(self.shape.shards) {
             self.covers[cover] = Some(Bytes::copy_from_slice(frame));
         } else if self.bytes.len() + frame.len() <= self.bytes.capacity() {
             self.places[index] = (self.bytes.len() / frame.len()) as u16;
@@ -81,7 +81,7 @@ impl Frames {
     }
 
     pub fn get(&self, index: usize) -> Option<&[u8]> {
-        match index.checked_sub(self.shape.pieces) {
+        match index.checked_sub(self.shape.shards) {
             Some(cover) => self.covers.get(cover)?.as_deref(),
             None => self.bytes.chunks(self.shape.frame_bytes()).nth(self.places[index].into()),
         }
@@ -90,6 +90,6 @@ impl Frames {
     pub fn room_bytes(&self) -> usize {
         self.bytes.capacity()
             + size_of_val(&self.places[..])
-            + self.covers.len() * (size_of::<Bytes>() + PIECE_FRAME_BYTES)
+            + self.covers.len() * (size_of::<Bytes>() + SHARD_FRAME_BYTES)
     }
 }

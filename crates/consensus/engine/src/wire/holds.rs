@@ -1,21 +1,23 @@
-//! Leaves out of a parcel what an acceptance repeats of its hold.
+//! Leaves out of a payload what an acceptance repeats of its hold.
 //!
 //! A line that accepts a hold repeats the hold's accounts, amount and labels, and names it by a hash of the rest. That is over half
-//! of such a submission's random bytes, and every validator was dealt them a moment ago. So each keeps the line that would accept each
+//! of such a submission's random bytes, and every validator was sent them a moment ago. So each keeps the line that would accept each
 //! recent hold, and an author *cites* it by the hold's batch and place.
 //!
 //! An author cites only batches that have committed, which everybody must get in any case. So no liar can have it cite what
-//! others lack. A validator that has missed the cited batch reads the parcel once it has fetched that.
+//! others lack. A validator that has missed the cited batch reads the payload once it has fetched that.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Batch, BatchId, Content, Glance, HoldId, Line, Operation, Submission, Time, Timestamp, hold_id,
+};
 
 use crate::Map;
 use crate::budget::{HOLDS_BYTES_MAX, STRAY_HOLDS_BYTES_MAX};
 
-/// The start of a batch's digest. A collision only has a parcel's batches fetched.
+/// The start of a batch's digest. A collision only has a payload's batches fetched.
 pub type BatchKey = [u8; 6];
 /// A batch's key, and the place of a hold among those of that batch.
 pub(super) type Citation = [u8; 8];
@@ -35,7 +37,7 @@ const ACCEPT: u8 = 2;
 /// How a batch has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
-    /// In a parcel of the leader's or a busy origin's, of which everybody keeps the holds.
+    /// In a payload of the leader's or a busy origin's, of which everybody keeps the holds.
     Stream,
     /// It has been fetched, or has committed.
     Other,

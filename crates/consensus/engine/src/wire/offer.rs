@@ -1,7 +1,7 @@
 //! The kinds of [`super::Message::Stored`] that the engine reads too.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{Certificate, Handoff, Header, Proposal};
 
 /// The tip of the sender's newest snapshot, unchecked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,69 +1,69 @@
-//! How a parcel of some length is cut into pieces.
+//! How a payload of some length is cut into shards.
 //!
-//! The pieces come in three [tiers](Tier), of which any large enough set rebuilds the parcel. Wire version 8 has only the first.
-//! A large parcel with tiers also has a reserve, and its pieces are proved by [covers](super::covers).
+//! The shards come in three [tiers](Tier), of which any large enough set rebuilds the payload. Wire version 8 has only the first.
+//! A large payload with tiers also has a reserve, and its shards are proved by [covers](super::covers).
 
 use std::ops::Range;
 
 use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
-use switchyard_types::link::PIECE_FRAME_BYTES;
+use switchyard_types::link::SHARD_FRAME_BYTES;
 
 use super::Node;
 use super::covers::TAGS_MAX;
 use super::packing::EXPANSION_MAX;
 
-/// A piece's frame, without its path and its data.
+/// A shard's frame, without its path and its data.
 pub(super) const WRAPPING_BYTES: usize = 109;
-/// The same for a piece that a cover proves.
+/// The same for a shard that a cover proves.
 const BARE_WRAPPING_BYTES: usize = 39;
 /// Holds the largest note of the largest network.
 pub(super) const NOTE_BYTES_MAX: usize = 224 << 10;
 /// Abridging adds seven bytes to a submission that it cannot shorten, and none has under 112.
-pub(super) const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + PROPOSAL_BYTES_MAX / 16 + NOTE_BYTES_MAX;
-/// A batch takes this much of an unpacked parcel for its length and its place in the proposal.
+pub(super) const PAYLOAD_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + PROPOSAL_BYTES_MAX / 16 + NOTE_BYTES_MAX;
+/// A batch takes this much of an unpacked payload for its length and its place in the proposal.
 const CARRIED_BYTES_MIN: usize = 42;
 /// What a batch takes in memory beside its bytes.
 const BATCH_OVERHEAD_BYTES: usize = size_of::<switchyard_types::Batch>() + 32;
 
-/// So many spare pieces make a small parcel as safe from a lost packet as a large one.
+/// So many spare shards make a small payload as safe from a lost packet as a large one.
 const PARITY_MIN: usize = 2;
 /// Without a reserve, parity covers two of ten relays.
 const DATA_PER_PARITY: usize = 4;
-/// Beyond so many pieces it is half as dense. The load is then high, and every packet costs processor time.
+/// Beyond so many shards it is half as dense. The load is then high, and every packet costs processor time.
 const DENSE_DATA_MAX: usize = 32;
-/// A smaller parcel has no reserve and no covers. They would save few packets, and each slow relay would cost it a wait.
+/// A smaller payload has no reserve and no covers. They would save few packets, and each slow relay would cost it a wait.
 const UNRESERVED_BYTES_MAX: usize = 32 << 10;
 /// With a reserve, the first tier's parity covers only lost packets.
 const DATA_PER_FIRST_PARITY: usize = 32;
-/// A reserve has so many hundredths of the pieces that are needed. That makes up for two of a circle's relays and dealers.
+/// A reserve has so many hundredths of the shards that are needed. That makes up for two of a group's relays and dispersers.
 const RESERVE_PERCENT: usize = 28;
-/// So many flat pieces are dealt beyond half as many again as are needed, for lost packets and bad luck.
+/// So many flat shards are dispersed beyond half as many again as are needed, for lost packets and bad luck.
 const FLAT_MARGIN: usize = 6;
 const DATA_PER_FLAT_MARGIN: usize = 32;
-/// The flat tier has up to so many more, since the liars may be those relays that have one piece more than the others.
+/// The flat tier has up to so many more, since the liars may be those relays that have one shard more than the others.
 const FLAT_ROUNDING_MAX: usize = 10;
-/// Set in a piece's `size` if its parcel has all tiers. Since wire version 9.
+/// Set in a shard's `size` if its payload has all tiers. Since wire version 9.
 const IS_TIERED: u32 = 1 << 31;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tier {
-    /// A few more pieces than are needed, which go through the dealers and each circle's relays to everybody.
+    /// A few more shards than are needed, which go through the dispersers and each group's relays to everybody.
     First,
-    /// These go the same way, but a relay passes them on only if its circle is short.
+    /// These go the same way, but a relay passes them on only if its group is short.
     Reserve,
-    /// Each goes to one validator, which sends it to all others. An author deals these when the circles fail.
+    /// Each goes to one validator, which sends it to all others. An author disperses these when the relay groups fail.
     Flat,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
-    pub parcel_bytes: usize,
+    pub payload_bytes: usize,
     pub needed: usize,
     /// Those of the first tier.
     pub first: usize,
     /// Those and the reserve.
     pub circling: usize,
-    pub pieces: usize,
+    pub shards: usize,
     pub data_bytes: usize,
     /// Of the Merkle tree. With covers there is none.
     pub(super) depth: usize,
@@ -78,15 +78,15 @@ fn flat_min(needed: usize) -> usize {
 }
 
 impl Shape {
-    /// The shape with only a first tier. None if no parcel has this length.
-    pub fn of(parcel_bytes: usize) -> Option<Self> {
-        Self::new(parcel_bytes, false)
+    /// The shape with only a first tier. None if no payload has this length.
+    pub fn of(payload_bytes: usize) -> Option<Self> {
+        Self::new(payload_bytes, false)
     }
 
-    pub fn new(parcel_bytes: usize, is_tiered: bool) -> Option<Self> {
-        let has_reserve = is_tiered && parcel_bytes > UNRESERVED_BYTES_MAX;
+    pub fn new(payload_bytes: usize, is_tiered: bool) -> Option<Self> {
+        let has_reserve = is_tiered && payload_bytes > UNRESERVED_BYTES_MAX;
         let at_depth = |depth: usize| {
-            let needed = parcel_bytes.div_ceil((PIECE_FRAME_BYTES - wrapping_bytes(depth)) / 2 * 2);
+            let needed = payload_bytes.div_ceil((SHARD_FRAME_BYTES - wrapping_bytes(depth)) / 2 * 2);
             let [parity, reserve] = match has_reserve {
                 true => [
                     (1 + needed / DATA_PER_FIRST_PARITY).max(PARITY_MIN),
@@ -96,20 +96,20 @@ impl Shape {
             };
             let flat = if is_tiered { flat_min(needed) + (needed / 2).min(FLAT_ROUNDING_MAX) } else { 0 };
             let first = needed + parity;
-            let (circling, pieces) = (first + reserve, first + reserve + flat);
-            let data_bytes = parcel_bytes.div_ceil(needed).next_multiple_of(2);
-            (has_reserve || pieces <= 1 << depth).then_some(Self {
-                parcel_bytes,
+            let (circling, shards) = (first + reserve, first + reserve + flat);
+            let data_bytes = payload_bytes.div_ceil(needed).next_multiple_of(2);
+            (has_reserve || shards <= 1 << depth).then_some(Self {
+                payload_bytes,
                 needed,
                 first,
                 circling,
-                pieces,
+                shards,
                 data_bytes,
                 depth,
             })
         };
-        (1..=PARCEL_BYTES_MAX)
-            .contains(&parcel_bytes)
+        (1..=PAYLOAD_BYTES_MAX)
+            .contains(&payload_bytes)
             .then(|| (usize::from(!has_reserve)..).find_map(at_depth))?
     }
 
@@ -118,13 +118,13 @@ impl Shape {
         Self::new((size & !IS_TIERED) as usize, size & IS_TIERED != 0)
     }
 
-    /// How a piece states its parcel's shape.
+    /// How a shard states its payload's shape.
     pub fn size(&self) -> u32 {
-        self.parcel_bytes as u32 | if self.is_tiered() { IS_TIERED } else { 0 }
+        self.payload_bytes as u32 | if self.is_tiered() { IS_TIERED } else { 0 }
     }
 
     pub fn is_tiered(&self) -> bool {
-        self.pieces > self.first
+        self.shards > self.first
     }
 
     pub fn has_reserve(&self) -> bool {
@@ -135,22 +135,22 @@ impl Shape {
         self.depth == 0
     }
 
-    /// The indexes of its covers, which follow those of the pieces: first for the circles' tiers, and then for the flat one.
+    /// The indexes of its covers, which follow those of the shards: first for the relay groups' tiers, and then for the flat one.
     pub fn covers(&self) -> [Range<usize>; 2] {
-        let count = |pieces: usize| if self.has_covers() { pieces.div_ceil(TAGS_MAX) } else { 0 };
-        let between = self.pieces + count(self.circling);
-        [self.pieces..between, between..between + count(self.pieces - self.circling)]
+        let count = |shards: usize| if self.has_covers() { shards.div_ceil(TAGS_MAX) } else { 0 };
+        let between = self.shards + count(self.circling);
+        [self.shards..between, between..between + count(self.shards - self.circling)]
     }
 
-    /// The pieces that the cover at `index` proves. None if that is no cover's.
+    /// The shards that the cover at `index` proves. None if that is no cover's.
     pub fn covered(&self, index: usize) -> Option<Range<usize>> {
-        let tiers = self.covers().into_iter().zip([0..self.circling, self.circling..self.pieces]);
-        let (covers, pieces) = tiers.into_iter().find(|(covers, _)| covers.contains(&index))?;
-        let start = pieces.start + (index - covers.start) * TAGS_MAX;
-        Some(start..pieces.end.min(start + TAGS_MAX))
+        let tiers = self.covers().into_iter().zip([0..self.circling, self.circling..self.shards]);
+        let (covers, shards) = tiers.into_iter().find(|(covers, _)| covers.contains(&index))?;
+        let start = shards.start + (index - covers.start) * TAGS_MAX;
+        Some(start..shards.end.min(start + TAGS_MAX))
     }
 
-    /// The index of a piece's cover, and its place in that.
+    /// The index of a shard's cover, and its place in that.
     pub fn cover_of(&self, index: usize) -> (usize, usize) {
         let is_flat = index >= self.circling;
         let place = if is_flat { index - self.circling } else { index };
@@ -165,31 +165,31 @@ impl Shape {
         }
     }
 
-    pub fn pieces_of(&self, tier: Tier) -> Range<usize> {
+    pub fn shards_of(&self, tier: Tier) -> Range<usize> {
         match tier {
             Tier::First => 0..self.first,
             Tier::Reserve => self.first..self.circling,
-            Tier::Flat => self.circling..self.pieces,
+            Tier::Flat => self.circling..self.shards,
         }
     }
 
-    /// The flat pieces that are dealt to so many `relays` in turn. Among up to 48, no third of them holds too many of a large parcel's.
-    pub fn flat_pieces(&self, relays: usize) -> Range<usize> {
+    /// The flat shards that are dispersed to so many `relays` in turn. Among up to 48, no third of them holds too many of a large payload's.
+    pub fn flat_shards(&self, relays: usize) -> Range<usize> {
         let liars = relays / 3;
         let enough = self.needed + liars * self.needed.div_ceil((relays - liars).max(1));
-        self.circling..self.pieces.min(self.circling + enough.max(flat_min(self.needed)))
+        self.circling..self.shards.min(self.circling + enough.max(flat_min(self.needed)))
     }
 
-    /// All its pieces' frames have this length.
+    /// All its shards' frames have this length.
     pub fn frame_bytes(&self) -> usize {
         wrapping_bytes(self.depth) + self.data_bytes
     }
 
     pub(super) fn unpacked_bytes_max(&self) -> usize {
-        PARCEL_BYTES_MAX.min(self.parcel_bytes * EXPANSION_MAX)
+        PAYLOAD_BYTES_MAX.min(self.payload_bytes * EXPANSION_MAX)
     }
 
-    /// The most that such a parcel's batches take in memory.
+    /// The most that such a payload's batches take in memory.
     pub fn batch_bytes_max(&self) -> usize {
         let unpacked = self.unpacked_bytes_max();
         unpacked + PROPOSAL_BATCHES_MAX.min(unpacked / CARRIED_BYTES_MIN) * BATCH_OVERHEAD_BYTES

@@ -94,7 +94,7 @@ impl Plot {
             round: Round(0),
             proposer: ValidatorId(0),
             time,
-            memo: Seating { panel, handover, heir: None }.memo(),
+            memo: Seating { panel, handover, transferee: None }.memo(),
             batches: Vec::new(),
         });
         self.network.world.proposals.insert(proposal.id(), proposal.clone());

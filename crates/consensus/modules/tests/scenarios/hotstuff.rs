@@ -11,9 +11,9 @@ fn rounds(network: &Network) -> Vec<u64> {
 
 /// Has the validators `by` suspect validator 0 while they find `unfit` so.
 fn suspect_first(network: &mut Network, unfit: &[usize], by: &[usize]) {
-    unfit.iter().for_each(|index| network.world.standings[*index] = Standing::Unfit);
+    unfit.iter().for_each(|index| network.world.standings[*index] = Fitness::Unfit);
     network.suspect(0, by.iter().copied());
-    network.world.standings.fill(Standing::Fit);
+    network.world.standings.fill(Fitness::Fit);
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn leaders_that_are_absent_from_a_failed_round_cost_one_short_round_together() {
 #[test]
 fn an_unfit_leader_that_is_prompt_keeps_its_turn() {
     let mut network = Network::new(PROTOCOL, 4);
-    network.world.standings[2] = Standing::Unfit;
+    network.world.standings[2] = Fitness::Unfit;
     network.submit(4);
     network.run(500);
     assert_eq!(rounds(&network), [1, 2, 3, 4]);
@@ -118,7 +118,7 @@ fn an_unfit_leader_that_is_prompt_keeps_its_turn() {
 fn a_leader_that_was_late_is_not_waited_for_again() {
     let mut network = Network::new(PROTOCOL, 4);
     // With a vote to spare, it would not be waited for the first time either.
-    network.world.standings[3] = Standing::Unfit;
+    network.world.standings[3] = Fitness::Unfit;
     network.lose(|packet| packet.from == 1 && packet.is_proposal());
     network.submit(6);
     network.run(200);
@@ -160,7 +160,7 @@ fn a_leader_that_looked_healthy_until_its_turn_costs_only_a_short_round() {
 #[test]
 fn a_late_leader_gets_its_whole_time_if_every_fit_validator_is_needed() {
     let mut network = Network::new(PROTOCOL, 7);
-    network.world.standings[5..].fill(Standing::Unfit);
+    network.world.standings[5..].fill(Fitness::Unfit);
     network.lose(|packet| packet.from == 2 && packet.is_proposal());
     network.submit(3);
     network.run(150);

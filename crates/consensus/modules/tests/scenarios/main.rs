@@ -1,4 +1,4 @@
-//! Scripted scenarios for each module, on a stand-in for the core. The simulator covers the rest.
+//! Scripted scenarios for each module, on a substitute for the core. The simulator covers the rest.
 
 mod ancestors;
 mod backstop;

@@ -63,7 +63,7 @@ fn offer(
         round: Round(0),
         proposer: ValidatorId(0),
         time: Default::default(),
-        memo: Seating { panel, handover, heir: None }.memo(),
+        memo: Seating { panel, handover, transferee: None }.memo(),
         batches: Vec::new(),
     });
     network.sent.retain(Packet::is_seal);
@@ -126,7 +126,7 @@ fn a_settled_leader_that_loses_a_member_and_its_distances_stays_with_a_new_panel
     let mut network = narrow();
     network.run(60_000);
     network.world.unmapped = Some(0);
-    network.world.standings[3] = Standing::Unfit;
+    network.world.standings[3] = Fitness::Unfit;
     for span in [8000, 25_000] {
         network.run(span);
         assert_eq!((network.leader(5), members(&network)), (Some(0), Some(vec![0, 1, 2, 4, 5, 6, 7])));
@@ -137,7 +137,7 @@ fn a_settled_leader_that_loses_a_member_and_its_distances_stays_with_a_new_panel
 fn a_settled_leader_stays_longer_while_a_validator_is_away() {
     let mut network = narrow();
     network.run(60_000);
-    network.world.standings[SIZE - 1] = Standing::Unfit;
+    network.world.standings[SIZE - 1] = Fitness::Unfit;
     lengthen_the_leaders_round_trips(&mut network);
     network.run(8000);
     assert_eq!(network.leader(5), Some(0));
@@ -228,7 +228,7 @@ fn a_narrow_quorum_is_no_reason_to_seal_a_proposal_with_a_wrong_time() {
 fn a_lost_member_is_replaced_without_a_change_of_view() {
     let mut network = narrow();
     network.cut_off(&[3]);
-    network.world.standings[3] = Standing::Unfit;
+    network.world.standings[3] = Fitness::Unfit;
     network.run(100);
     assert_eq!(members(&network), Some(vec![0, 1, 2, 4, 5, 6, 7]));
     assert_eq!(network.status(0).round, Round(0));
@@ -402,14 +402,14 @@ fn no_panel_is_seated_while_the_near_validators_miss_the_wide_quorums() {
 fn inherited(loses: fn(&Packet) -> bool) -> Network {
     let mut network = narrow();
     network.lose(loses);
-    network.world.standings[0] = Standing::Slow;
+    network.world.standings[0] = Fitness::Slow;
     network.run(50);
     network.submit(2);
     network
 }
 
 #[test]
-fn a_slow_leader_names_an_heir_who_keeps_the_view_and_the_panel() {
+fn a_slow_leader_names_a_transferee_who_keeps_the_view_and_the_panel() {
     let mut network = inherited(|_| false);
     network.run(3000);
     (0..SIZE).for_each(|index| network.restart(index));
@@ -422,7 +422,7 @@ fn a_slow_leader_names_an_heir_who_keeps_the_view_and_the_panel() {
 }
 
 #[test]
-fn an_heirs_proposals_may_overtake_the_one_that_names_it() {
+fn a_transferees_proposals_may_overtake_the_one_that_names_it() {
     let mut network = inherited(|packet| packet.from == 0 && packet.to > 1);
     assert_eq!((network.leader(5), network.certified()[5]), (Some(0), 2));
     network.heal();
@@ -432,7 +432,7 @@ fn an_heirs_proposals_may_overtake_the_one_that_names_it() {
 }
 
 #[test]
-fn an_heir_that_fails_is_replaced_like_any_leader() {
+fn a_transferee_that_fails_is_replaced_like_any_leader() {
     let mut network = inherited(|_| false);
     let before = network.certified()[5];
     network.cut_off(&[1]);
@@ -441,14 +441,14 @@ fn an_heir_that_fails_is_replaced_like_any_leader() {
     assert!(network.leader(5) == Some(2) && network.certified()[5] > before);
 }
 
-/// Has `proposer` send the others a child of the newest proposal, which names an `heir`.
-fn name_heir(network: &mut Network, proposer: usize, heir: u16) {
+/// Has `proposer` send the others a child of the newest proposal, which names a `transferee`.
+fn name_transferee(network: &mut Network, proposer: usize, transferee: u16) {
     let parent = network.chain().pop().unwrap();
     let proposal = Proposal::new(ProposalContent {
         parent: parent.id(),
         sequence: parent.sequence.next(),
         proposer: ValidatorId(proposer as u16),
-        memo: Seating { panel: set(0..9), handover: None, heir: Some(ValidatorId(heir)) }.memo(),
+        memo: Seating { panel: set(0..9), handover: None, transferee: Some(ValidatorId(transferee)) }.memo(),
         batches: Vec::new(),
         ..(*parent).clone()
     });
@@ -462,17 +462,17 @@ fn name_heir(network: &mut Network, proposer: usize, heir: u16) {
 }
 
 #[test]
-fn nobody_becomes_the_heir_by_its_own_word() {
+fn nobody_becomes_the_transferee_by_its_own_word() {
     let mut network = narrow();
-    name_heir(&mut network, 3, 3);
+    name_transferee(&mut network, 3, 3);
     assert_eq!((preparers(&network), network.leader(5)), (vec![], Some(0)));
 }
 
 #[test]
 fn liars_that_keep_passing_the_lead_lose_the_view() {
     let mut network = narrow();
-    name_heir(&mut network, 0, 6);
+    name_transferee(&mut network, 0, 6);
     assert_eq!((network.leader(5), network.status(5).round), (Some(6), Round(0)));
-    name_heir(&mut network, 6, 7);
-    assert_eq!(network.status(5).change, Some((Round(1), Reason::HastyHeir)));
+    name_transferee(&mut network, 6, 7);
+    assert_eq!(network.status(5).change, Some((Round(1), Reason::HastyTransferee)));
 }

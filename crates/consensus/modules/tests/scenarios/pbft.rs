@@ -13,7 +13,7 @@ fn a_dead_leader_is_replaced_by_a_central_one_without_waiting() {
     let mut network = Network::new(PROTOCOL, 7);
     network.world.round_trip_ms = Box::new(|one, other| Some(if one == 2 || other == 2 { 80 } else { 2 }));
     network.run(400);
-    network.world.standings[..2].fill(Standing::Unfit);
+    network.world.standings[..2].fill(Fitness::Unfit);
     network.cut_off(&[0, 1]);
     network.suspect(0, 2..7);
     assert_eq!(network.proposers(), [3]);
@@ -41,7 +41,7 @@ fn a_new_leader_that_sent_no_complaint_is_not_waited_for() {
 fn a_validator_that_went_quiet_along_with_the_leader_is_not_tried() {
     let mut network = Network::new(PROTOCOL, 7);
     network.cut_off(&[0, 1]);
-    network.world.standings[1] = Standing::Doubtful;
+    network.world.standings[1] = Fitness::Doubtful;
     network.suspect(0, 2..7);
     assert_eq!(network.proposers(), [2]);
 }
@@ -64,7 +64,7 @@ fn a_dead_leader_is_replaced_while_as_many_are_dead_as_may_be() {
         let mut network = Network::new(PROTOCOL, size);
         let dead = Committee::new(size).liars_max();
         network.cut_off(&(0..dead).collect::<Vec<_>>());
-        network.world.standings[..dead].fill(Standing::Unfit);
+        network.world.standings[..dead].fill(Fitness::Unfit);
         network.suspect(0, dead..size);
         assert_eq!(network.proposers(), [dead], "of {size}");
     }
@@ -86,8 +86,8 @@ fn validators_that_want_different_leaders_agree_on_one() {
     let mut network = Network::new(PROTOCOL, 7);
     network.cut_off(&[0]);
     for favourite in 1..7 {
-        network.world.standings.fill(Standing::Doubtful);
-        network.world.standings[favourite] = Standing::Fit;
+        network.world.standings.fill(Fitness::Doubtful);
+        network.world.standings[favourite] = Fitness::Fit;
         network.suspect(network.leader(favourite).unwrap(), [favourite]);
     }
     network.submit(1);
@@ -161,14 +161,14 @@ fn places_count_for_nothing_while_well_placed_leaders_keep_failing() {
     assert_eq!(network.proposers(), [2]);
     network.run(3000);
     network.submit(1);
-    assert_eq!(network.proposers(), [2, 2, 3], "a better place is sought again later, by an heir");
+    assert_eq!(network.proposers(), [2, 2, 3], "a better place is sought again later, by a transferee");
 }
 
 #[test]
 fn a_leader_that_has_failed_is_passed_over_when_its_turn_comes_again() {
     let mut network = Network::new(PROTOCOL, 4);
     network.suspect(0, 0..4);
-    network.world.standings[2..].fill(Standing::Doubtful);
+    network.world.standings[2..].fill(Fitness::Doubtful);
     network.suspect(1, 0..4);
     network.suspect(2, 0..4);
     assert_eq!(network.proposers(), [1, 2, 3]);
@@ -177,7 +177,7 @@ fn a_leader_that_has_failed_is_passed_over_when_its_turn_comes_again() {
 #[test]
 fn every_validator_gets_a_turn_when_the_good_ones_fail() {
     let mut network = Network::new(PROTOCOL, 4);
-    network.world.standings[3] = Standing::Unfit;
+    network.world.standings[3] = Fitness::Unfit;
     network.lose(|packet| packet.is_proposal() && packet.from != 3);
     network.suspect(0, 1..4);
     network.run(30_000);
@@ -256,7 +256,7 @@ fn no_view_starts_from_a_bare_claim_and_repeats_bring_the_quorum() {
 fn a_large_network_goes_straight_to_the_view_that_most_want() {
     let mut network = Network::new(PROTOCOL, 257);
     network.suspect(0, 0..20);
-    network.world.standings[1] = Standing::Doubtful;
+    network.world.standings[1] = Fitness::Doubtful;
     network.suspect(0, 20..257);
     assert_eq!(network.proposers(), [2]);
 }
@@ -275,22 +275,22 @@ fn a_turn_of_the_backstop_does_not_wait_for_the_quorum_of_a_bare_claim() {
 
 #[test]
 fn complaints_of_a_silent_leader_are_seconded_once_they_outnumber_the_liars() {
-    for (standing, complainers, leader) in
-        [(Standing::Unfit, 2, 0), (Standing::Unfit, 3, 1), (Standing::Fit, 3, 0)]
+    for (fitness, complainers, leader) in
+        [(Fitness::Unfit, 2, 0), (Fitness::Unfit, 3, 1), (Fitness::Fit, 3, 0)]
     {
         let mut network = Network::new(PROTOCOL, 7);
-        network.world.standings[0] = standing;
+        network.world.standings[0] = fitness;
         network.suspect(0, 7 - complainers..7);
-        assert_eq!(network.leader(2), Some(leader), "{complainers} complain, and it is {standing:?}");
+        assert_eq!(network.leader(2), Some(leader), "{complainers} complain, and it is {fitness:?}");
     }
 }
 
 #[test]
 fn complaints_of_the_last_leader_do_not_top_up_those_of_its_successor() {
     let mut network = Network::new(PROTOCOL, 7);
-    network.world.standings[1] = Standing::Doubtful;
+    network.world.standings[1] = Fitness::Doubtful;
     network.suspect(0, [5, 6]);
-    network.world.standings[1] = Standing::Fit;
+    network.world.standings[1] = Fitness::Fit;
     network.suspect(0, [3, 4]);
     network.suspect(1, [3, 4]);
     assert_eq!((network.proposers(), network.leader(0)), (vec![1], Some(1)));
@@ -300,7 +300,7 @@ fn complaints_of_the_last_leader_do_not_top_up_those_of_its_successor() {
 fn validators_that_only_follow_still_lead_on_to_the_leader_of_their_choice() {
     let mut network = Network::new(PROTOCOL, 7);
     network.suspect(0, [5, 6]);
-    network.world.standings[1] = Standing::Doubtful;
+    network.world.standings[1] = Fitness::Doubtful;
     network.suspect(0, [3, 4]);
     assert_eq!((network.leader(0), network.proposers().pop()), (Some(2), Some(2)));
 }
@@ -310,7 +310,7 @@ fn after_a_view_that_failed_a_doubt_passes_nobody_over() {
     let mut network = Network::new(PROTOCOL, 7);
     network.lose(|packet| packet.is_proposal() && packet.from == 1);
     network.suspect(0, 0..7);
-    network.world.standings[2] = Standing::Doubtful;
+    network.world.standings[2] = Fitness::Doubtful;
     network.suspect(1, 0..7);
     assert_eq!(network.proposers(), [2]);
 }

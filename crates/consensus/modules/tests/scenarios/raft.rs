@@ -7,7 +7,7 @@ use crate::world::Packet;
 #[test]
 fn a_bare_majority_elects_the_preferred_leader_without_waiting() {
     let mut network = Network::new(PROTOCOL, 5);
-    network.world.standings[..3].copy_from_slice(&[Standing::Unfit, Standing::Unfit, Standing::Doubtful]);
+    network.world.standings[..3].copy_from_slice(&[Fitness::Unfit, Fitness::Unfit, Fitness::Doubtful]);
     network.cut_off(&[0, 1]);
     network.suspect(0, 2..5);
     assert_eq!(network.proposers(), [3]);
@@ -39,7 +39,7 @@ fn nobody_waits_for_a_candidate_that_failed_along_with_the_leader() {
     let mut network = Network::new(PROTOCOL, 5);
     network.cut_off(&[0, 1]);
     network.suspect(0, 2..5);
-    network.world.standings[1] = Standing::Unfit;
+    network.world.standings[1] = Fitness::Unfit;
     network.suspect(0, 2..5);
     assert_eq!(network.proposers(), [2]);
 }
@@ -105,7 +105,7 @@ fn a_restarted_leader_must_be_elected_again() {
 #[test]
 fn a_restart_gives_no_second_vote_in_a_term() {
     let mut network = Network::new(PROTOCOL, 3);
-    network.world.standings[0] = Standing::Unfit;
+    network.world.standings[0] = Fitness::Unfit;
     network.lose(|packet| packet.is_proposal() || packet.from == 0 || packet.to == 0);
     network.suspect(0, [2, 1]);
     assert_eq!((network.leader(1), network.status(2).round), (Some(1), Round(1)));

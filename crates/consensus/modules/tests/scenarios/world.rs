@@ -56,7 +56,7 @@ pub struct World {
     /// Proposals that have waited too long to be voted for.
     pub stale: BTreeSet<ProposalId>,
     pub in_flight: VecDeque<Packet>,
-    pub standings: Vec<Standing>,
+    pub standings: Vec<Fitness>,
     pub round_trip_ms: Box<dyn Fn(usize, usize) -> Option<u64>>,
     /// A validator that knows no round trips.
     pub unmapped: Option<usize>,
@@ -94,7 +94,7 @@ impl World {
             let (ready, events, must_save, signed) = Default::default();
             Core { key, anchor: epoch.origin(), ready, events, must_save, signed }
         };
-        let (cores, standings) = (keys().map(core).collect(), vec![Standing::Fit; size]);
+        let (cores, standings) = (keys().map(core).collect(), vec![Fitness::Fit; size]);
         let (proposals, stale, in_flight, work_until, me) = Default::default();
         let round_trip_ms = Box::new(|_, _| None);
         Self {
@@ -211,12 +211,18 @@ impl Host for World {
         Some(Held { proposal, is_ready: true, is_timely: !self.stale.contains(&id) })
     }
 
-    fn standing(&self, validator: ValidatorId) -> Standing {
+    fn conditions(&self) -> &dyn Conditions {
+        self
+    }
+}
+
+impl Conditions for World {
+    fn fitness(&self, validator: ValidatorId) -> Fitness {
         self.standings[validator.index()]
     }
 
     fn is_silent(&self, validator: ValidatorId) -> bool {
-        self.standing(validator) == Standing::Unfit
+        self.fitness(validator) == Fitness::Unfit
     }
 
     fn is_leaving(&self, validator: ValidatorId) -> bool {

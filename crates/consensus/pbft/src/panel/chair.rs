@@ -42,7 +42,7 @@ impl Chair {
         self.next_plan = now + WIDE_AFTER_CHANGE;
     }
 
-    /// An heir keeps the panel that it finds, until it sees a better one.
+    /// A transferee keeps the panel that it finds, until it sees a better one.
     pub fn inherit(&mut self, panel: Panel) {
         self.wanted = panel;
     }
@@ -58,15 +58,15 @@ impl Replica {
         let handover = wanted.filter(|_| has_depth && rules::may_hand_over(self.view, self.anchor));
         // An idle epoch has yet to get the certificate that rule 11 asks for.
         let is_called_for = handover.is_some() || (wanted.is_some() && tip.id == self.origin);
-        let heir = self.next_heir(now, host);
-        let makes_way = has_depth && heir.is_some_and(|heir| heir != self.me);
-        Some((Seating { panel, handover, heir }.memo(), is_called_for || makes_way))
+        let transferee = self.next_transferee(now, host);
+        let makes_way = has_depth && transferee.is_some_and(|transferee| transferee != self.me);
+        Some((Seating { panel, handover, transferee }.memo(), is_called_for || makes_way))
     }
 
     /// A handover holds up the next proposal for the old panel's round trip, so a panel stays unless one of its
     /// members may no longer sit or another panel is clearly better.
     pub fn review_panel(&mut self, now: Time, host: &dyn Host) {
-        if host.overdue().is_some() {
+        if host.conditions().overdue().is_some() {
             self.chair.wanted = None;
             return;
         }
@@ -82,7 +82,10 @@ impl Replica {
             return;
         };
         // A handover is a pause, which must not come on top of a backlog.
-        if is_whole && (now < self.chair.next_plan || host.is_loaded() && host.is_congested()) {
+        if is_whole
+            && (now < self.chair.next_plan
+                || host.conditions().is_loaded() && host.conditions().is_congested())
+        {
             return;
         }
         self.chair.next_plan = now + PLAN_INTERVAL;
@@ -99,14 +102,19 @@ impl Replica {
     pub fn take_attendance(&mut self, now: Time, quorum: &Quorum, host: &dyn Host) {
         let (panel, leader) = (rules::panel_of(quorum), self.leader());
         let leg = |end, member| {
-            if end == member { Some(Duration::ZERO) } else { Some(host.distance(end, member)?.now) }
+            if end == member {
+                Some(Duration::ZERO)
+            } else {
+                Some(host.conditions().distance(end, member)?.now)
+            }
         };
         let way = |member| Some((leg(leader, member)? + leg(self.me, member)?) / 2);
         let signers: ValidatorSet = quorum.signatures.iter().map(|(signer, _)| *signer).collect();
         let furthest = signers.iter().filter_map(way).max().unwrap_or_default();
         for (member, overtaken) in (0..).map(ValidatorId).zip(&mut self.chair.overtaken) {
             let is_excused = |members: ValidatorSet| {
-                !members.contains(member) || host.is_congested() && host.standing(member) < Standing::Slow
+                !members.contains(member)
+                    || host.conditions().is_congested() && host.conditions().fitness(member) < Fitness::Slow
             };
             if signers.contains(member) || panel.is_some_and(is_excused) || !self.committee.has(member) {
                 *overtaken = None;

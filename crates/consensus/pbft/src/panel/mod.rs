@@ -61,7 +61,7 @@ mod rules;
 pub(crate) use chair::Chair;
 pub(crate) use narrow::Narrow;
 pub use rules::Seating;
-use switchyard_protocol::Protocol;
+use switchyard_protocol::{Protocol, backstop};
 
 use crate::notes::PREPARE;
 use crate::replica::Replica;
@@ -69,6 +69,6 @@ use crate::replica::Replica;
 pub const PROTOCOL: Protocol = Protocol {
     name: "panel",
     panel_votes: &[PREPARE],
-    start: |start| Box::new(Replica::new(start, &PROTOCOL)),
+    start: |start| backstop::wrap(start, |start| Replica::new(start, &PROTOCOL)),
     ..crate::PROTOCOL
 };

@@ -41,11 +41,11 @@ impl Narrow {
 }
 
 impl Replica {
-    /// None if the memo cannot be read. Plain PBFT heeds only its heir.
+    /// None if the memo cannot be read. Plain PBFT heeds only its transferee.
     pub fn seating_in(&self, memo: &[u8]) -> Option<Seating> {
         let seating = Seating::read(memo, self.committee);
-        let heir = seating.and_then(|its| its.heir);
-        if self.has_panels { seating } else { Some(Seating { heir, ..Seating::default() }) }
+        let transferee = seating.and_then(|its| its.transferee);
+        if self.has_panels { seating } else { Some(Seating { transferee, ..Seating::default() }) }
     }
 
     /// None if the proposal is not held. An earlier view's memo counts for nothing in this one (rule 7).
@@ -118,7 +118,7 @@ impl Replica {
     /// take the room that the next view needs.
     pub fn awaits_panel(&self, now: Time, host: &dyn Host) -> bool {
         self.narrow.awaited.is_some_and(|(prepared, _)| {
-            self.backlog.age_beyond(now, prepared) > QUORUM_SLACK / 3 + host.round_trip()
+            self.backlog.age_beyond(now, prepared) > QUORUM_SLACK / 3 + host.conditions().round_trip()
                 && self.backlog.bytes_beyond(prepared) > LATE_BYTES_MAX
         })
     }
@@ -130,10 +130,12 @@ impl Replica {
             let is_in = |member: &ValidatorId| *member == self.me || !is_out(*member);
             !is_in(&self.leader()) || panel.iter().filter(is_in).count() < needed
         };
-        let is_ailing = |member| host.is_silent(member) || host.standing(member) >= Standing::Slow;
-        if !self.has_seen_certificate || lacks(&|member| host.is_leaving(member)) {
+        let is_ailing = |member| {
+            host.conditions().is_silent(member) || host.conditions().fitness(member) >= Fitness::Slow
+        };
+        if !self.has_seen_certificate || lacks(&|member| host.conditions().is_leaving(member)) {
             Stall::Departure
-        } else if lacks(&|member| host.is_leaving(member) || is_ailing(member)) {
+        } else if lacks(&|member| host.conditions().is_leaving(member) || is_ailing(member)) {
             Stall::Silence
         } else {
             Stall::Unexplained
@@ -155,8 +157,8 @@ impl Replica {
         if waiting.is_some() && seating.handover.is_some() {
             self.narrow.handed_over = Some(now);
         }
-        let patience =
-            if host.is_loaded() { QUORUM_SLACK_UNDER_LOAD } else { QUORUM_SLACK } + host.round_trip();
+        let patience = if host.conditions().is_loaded() { QUORUM_SLACK_UNDER_LOAD } else { QUORUM_SLACK }
+            + host.conditions().round_trip();
         let is_dripping = self.backlog.age_beyond(now, prepared) > patience * BACKLOG_STALLS;
         let is_late =
             self.narrow.awaited.is_some_and(|(known, due)| is_dripping || known == prepared && now >= due);

@@ -14,7 +14,7 @@ pub struct Seating {
     pub handover: Option<Panel>,
     /// Who proposes its child, unless the view has had only its first leader. If present, it ends the memo.
     #[borsh(skip)]
-    pub heir: Option<ValidatorId>,
+    pub transferee: Option<ValidatorId>,
 }
 
 impl Seating {
@@ -23,15 +23,16 @@ impl Seating {
         let mut seating =
             if memo.is_empty() { Self::default() } else { Self::deserialize(&mut memo).ok()? };
         if !memo.is_empty() {
-            seating.heir = Some(borsh::from_slice(memo).ok().filter(|&heir| committee.has(heir))?);
+            seating.transferee =
+                Some(borsh::from_slice(memo).ok().filter(|&transferee| committee.has(transferee))?);
         }
         (is_within(seating.panel, committee) && is_within(seating.handover.flatten(), committee))
             .then_some(seating)
     }
 
     pub fn memo(self) -> Vec<u8> {
-        let heir = self.heir.as_ref().map(encode).unwrap_or_default();
-        if self == Self::default() { Vec::new() } else { [encode(&self), heir].concat() }
+        let transferee = self.transferee.as_ref().map(encode).unwrap_or_default();
+        if self == Self::default() { Vec::new() } else { [encode(&self), transferee].concat() }
     }
 }
 

@@ -21,7 +21,8 @@ impl Drift {
         let lying_landmarks = committee.liars_max() * landmarks.len() / validators.len().max(1);
         let mut each = vec![Duration::ZERO; committee.numbers()];
         for &validator in validators {
-            let distances = landmarks.iter().filter_map(|&landmark| host.distance(validator, landmark));
+            let distances =
+                landmarks.iter().filter_map(|&landmark| host.conditions().distance(validator, landmark));
             let growths = distances.map(|Distance { now, least }| now - least);
             each[validator.index()] = largest_but(lying_landmarks, growths.collect());
         }

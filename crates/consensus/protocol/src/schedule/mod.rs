@@ -28,6 +28,8 @@ const PATIENCE: Duration = Duration::from_millis(700);
 const NOTICE: Duration = Duration::from_millis(800);
 /// What it has on top under a load. A change of view then leaves a backlog, which costs more than any place gains in that time.
 const NOTICE_UNDER_LOAD: Duration = Duration::from_secs(30);
+/// How long a leader still counts as misplaced while no map can be drawn.
+const VERDICT_LIFETIME: Duration = Duration::from_secs(2);
 /// A leader that was well placed gets half that time on top, up to this. Machines are often slow for a moment.
 const PATIENCE_EARNED_MAX: Duration = Duration::from_secs(5);
 /// A large network's leader is so busy that it looks further away than its neighbours, as any successor would. So for
@@ -53,7 +55,7 @@ const UNEARNED_FIRST: Duration = Duration::from_secs(60);
 const UNEARNED_LONGEST: Duration = Duration::from_secs(3600);
 const RELIEF_FIRST: Duration = Duration::from_secs(2);
 const RELIEF_LONGEST: Duration = Duration::from_secs(32);
-/// For so long after a change of view, a better place is worth an heir but not another change. Liars can keep changing the map.
+/// For so long after a change of view, a better place is worth a transferee but not another change. Liars can keep changing the map.
 const UNREST: Duration = Duration::from_secs(30);
 const MOVE_FIRST: Duration = Duration::from_millis(250);
 const BACKSTOP_FIRST: Duration = Duration::from_secs(10);
@@ -72,7 +74,7 @@ pub struct Reputation {
     /// While it holds, there is no panel.
     wide: Probation,
     /// The same after a stall that no outage explains. The map then shows what liars choose to show, so the lead moves only
-    /// by an heir, and only from a place that is far from the best.
+    /// by a transferee, and only from a place that is far from the best.
     unearned: Probation,
     /// What `unearned` would be if every stall had counted, as it may have for the leader.
     stalls: Probation,
@@ -147,7 +149,7 @@ impl Reputation {
         self.wide.surely_holds(now) || self.unearned.surely_holds(now)
     }
 
-    /// A leader that is not leaving has named an heir.
+    /// A leader that is not leaving has named a transferee.
     pub fn leader_was_relieved(&mut self, now: Time) {
         self.relief.strike_up_to(now, RELIEF_FIRST, RELIEF_LONGEST);
     }
@@ -161,7 +163,7 @@ pub enum Stall {
     /// They or the leader had fallen silent, behind or into disgrace, or this validator did not see the stall.
     #[default]
     Silence,
-    /// They were [leaving](Host::is_leaving), or this validator has only just started.
+    /// They were [leaving](Conditions::is_leaving), or this validator has only just started.
     Departure,
 }
 
@@ -195,6 +197,8 @@ pub struct Schedule {
     finished: Option<Survey>,
     next_step: Time,
     next_map: Time,
+    /// Since when too few validators have been fit for a map.
+    mapless_since: Option<Time>,
     tenure: Option<Tenure>,
 }
 
@@ -205,8 +209,8 @@ struct Tenure {
     /// Since when the surveys have found it misplaced, and when it should go.
     misplaced: Option<(Time, Time)>,
     slow_since: Option<Time>,
-    /// An heir cannot make way before its least term is over, so it is not deposed before this time. Only one heir gets
-    /// that until a leader has been found well placed again, or liars could take turns.
+    /// A transferee cannot make way before its least term is over, so it is not deposed before this time. Only one transferee gets
+    /// that until the verdict has been revised or has lapsed, or liars could take turns.
     spared_until: Option<Time>,
 }
 
@@ -222,6 +226,7 @@ impl Schedule {
             finished: None,
             next_step: start.now,
             next_map: start.now,
+            mapless_since: None,
             tenure: None,
         }
     }
@@ -257,6 +262,7 @@ impl Schedule {
         if self.under_way.is_none() && now >= self.next_map {
             self.next_map = now + self.map_interval();
             self.under_way = self.begin_survey(host);
+            self.mapless_since = self.under_way.is_none().then(|| self.mapless_since.unwrap_or(now));
             return false;
         }
         let is_finished = self.survey_sites(now, host);
@@ -297,9 +303,12 @@ impl Schedule {
             tenure.misplaced =
                 waits.map(|waits| (from, from + self.patience(now, from - tenure.since, waits, host)));
         }
+        // Transferees inherit the verdict, so one that no survey can revise would have them pass the lead around for ever.
+        tenure.misplaced.take_if(|_| self.mapless_since.is_some_and(|since| now - since > VERDICT_LIFETIME));
         tenure.slow_since = self.is_too_slow(now, leader, host).then(|| tenure.slow_since.unwrap_or(now));
-        let has_heirs = self.model == FaultModel::Byzantine;
-        let grace = if has_heirs && host.is_loaded() { NOTICE_UNDER_LOAD } else { Duration::ZERO };
+        let has_transferees = self.model == FaultModel::Byzantine;
+        let grace =
+            if has_transferees && host.conditions().is_loaded() { NOTICE_UNDER_LOAD } else { Duration::ZERO };
         let is_over = tenure.misplaced.is_some_and(|(_, end)| now >= end + grace) && !self.is_restless(now)
             || tenure.slow_since.is_some_and(|since| now - since >= NOTICE + grace);
         let is_spared = tenure.spared_until.is_some_and(|end| now < end);
@@ -310,15 +319,15 @@ impl Schedule {
         is_over && !is_spared && self.reputation.do_places_count(now)
     }
 
-    /// A crash epoch has no liars, and no heirs.
+    /// A crash epoch has no liars, and no transferees.
     fn is_restless(&self, now: Time) -> bool {
         self.model == FaultModel::Byzantine
             && (self.reputation.moves.held_within(now, UNREST) || self.reputation.unearned.holds(now))
     }
 
     fn is_too_slow(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> bool {
-        let standing = host.standing(leader);
-        (standing == Standing::Trailing || standing == Standing::Slow && !self.reputation.relief.holds(now))
+        let fitness = host.conditions().fitness(leader);
+        (fitness == Fitness::Trailing || fitness == Fitness::Slow && !self.reputation.relief.holds(now))
             && self.least_wait(now, host).is_some()
             && self.reputation.do_places_count(now)
     }
@@ -335,17 +344,18 @@ impl Schedule {
         });
         let may_move = self.reputation.do_places_count(now)
             && !(self.reputation.relief.holds(now) && self.is_restless(now));
-        is_ending && may_move || self.is_too_slow(now, me, host) || host.is_leaving(me)
+        is_ending && may_move || self.is_too_slow(now, me, host) || host.conditions().is_leaving(me)
     }
 
-    /// The leader has named an `heir`, who gets the time for a new survey, and can name its own once its `term` has ended.
+    /// The leader has named a `transferee`, who gets the time for a new survey, and can name its own once its `term` has ended.
     /// It gets no fresh grace, or liars could take turns.
-    pub fn pass_tenure(&mut self, heir: ValidatorId, term: Time) {
+    pub fn pass_tenure(&mut self, transferee: ValidatorId, term: Time) {
         let respite = self.map_interval() * 2;
         if let Some(tenure) = &mut self.tenure {
             let misplaced = tenure.misplaced.map(|(from, end)| (from, end + respite));
             let spared_until = tenure.spared_until.or(Some(term + respite));
-            *tenure = Tenure { leader: heir, since: tenure.since, misplaced, slow_since: None, spared_until };
+            *tenure =
+                Tenure { leader: transferee, since: tenure.since, misplaced, slow_since: None, spared_until };
         }
     }
 
@@ -368,7 +378,7 @@ impl Schedule {
 
     /// What clients would wait under `leader`, if another is better placed. Under one that is leaving they would wait for ever.
     pub fn remoteness(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> Option<Duration> {
-        if host.is_leaving(leader) {
+        if host.conditions().is_leaving(leader) {
             return Some(Duration::MAX);
         }
         self.wait_under(leader).filter(|wait| Some(*wait) > self.wait_of_well_placed(now, host))
@@ -385,15 +395,16 @@ impl Schedule {
         // A large network's distances are told group by group, and a map of some groups' would mislead.
         let needed = if self.committee.groups() > 1 { landmarks.len() * 2 / 3 } else { 1 };
         let is_measured = |one: &ValidatorId| {
-            let known =
-                landmarks.iter().filter(|other| *other != one && host.distance(*one, **other).is_some());
+            let known = landmarks
+                .iter()
+                .filter(|other| *other != one && host.conditions().distance(*one, **other).is_some());
             known.take(needed).count() == needed
         };
         let validators: Vec<_> = fit.iter().copied().filter(is_measured).collect();
         let drift = Drift::measure(self.committee, &validators, host);
-        let distance = |one, other| Some(drift.believe(host.distance(one, other)?));
+        let distance = |one, other| Some(drift.believe(host.conditions().distance(one, other)?));
         let mut map = Map::draw(self.committee, self.model, &validators, distance)?;
-        map.seat_last(|member| host.standing(member) >= Standing::Slow);
+        map.seat_last(|member| host.conditions().fitness(member) >= Fitness::Slow);
         Some(Survey { map, drift, sites_done: 0, waits: vec![None; self.committee.numbers()] })
     }
 
@@ -430,7 +441,7 @@ impl Schedule {
     /// Under any leader that is fit and not benched.
     fn least_wait(&self, now: Time, host: &dyn Host) -> Option<Duration> {
         let is_free = |leader: &ValidatorId| {
-            host.standing(*leader) == Standing::Fit && !self.reputation.is_benched(now, *leader)
+            host.conditions().fitness(*leader) == Fitness::Fit && !self.reputation.is_benched(now, *leader)
         };
         self.committee.validators().filter(is_free).filter_map(|leader| self.wait_under(leader)).min()
     }
@@ -444,15 +455,15 @@ impl Schedule {
     pub fn merits(&self, now: Time, host: &dyn Host) -> Vec<Merit> {
         let near_enough =
             self.wait_of_well_placed(now, host).filter(|_| self.reputation.do_places_count(now));
-        let merit = |validator| match host.standing(validator) {
-            Standing::Unfit => Merit::Unfit,
+        let merit = |validator| match host.conditions().fitness(validator) {
+            Fitness::Unfit => Merit::Unfit,
             _ if self.reputation.is_benched(now, validator) => Merit::Benched,
-            Standing::Slow | Standing::Trailing => Merit::Slow,
-            Standing::Doubtful => Merit::Doubtful,
-            Standing::Fit if self.wait_under(validator).is_some_and(|wait| Some(wait) <= near_enough) => {
+            Fitness::Slow | Fitness::Trailing => Merit::Slow,
+            Fitness::Doubtful => Merit::Doubtful,
+            Fitness::Fit if self.wait_under(validator).is_some_and(|wait| Some(wait) <= near_enough) => {
                 Merit::WellPlaced
             }
-            Standing::Fit => Merit::Fit,
+            Fitness::Fit => Merit::Fit,
         };
         (0..self.committee.numbers() as u16).map(ValidatorId).map(merit).collect()
     }
@@ -466,12 +477,12 @@ impl Schedule {
     fn able(&self, host: &dyn Host) -> ValidatorSet {
         let is_able = |member: &ValidatorId| {
             self.newest().is_none_or(|survey| survey.drift.excess(*member) <= MEMBER_DRIFT_MAX)
-                && host.standing(*member) < Standing::Trailing
+                && host.conditions().fitness(*member) < Fitness::Trailing
         };
         self.committee.validators().filter(is_able).collect()
     }
 }
 
 fn is_fit(validator: ValidatorId, host: &dyn Host) -> bool {
-    host.standing(validator) != Standing::Unfit
+    host.conditions().fitness(validator) != Fitness::Unfit
 }

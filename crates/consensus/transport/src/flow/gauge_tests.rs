@@ -35,7 +35,7 @@ fn a_new_link_finds_the_size_to_the_byte() {
 
 #[test]
 fn a_busy_link_follows_the_size_down_and_up_and_loses_nothing_after_two_seconds() {
-    for lane in [Lane::Pieces, Lane::Batches, Lane::Signals] {
+    for lane in [Lane::Shards, Lane::Batches, Lane::Signals] {
         let mut pair = Pair::new(OCEAN, 7);
         for (bytes, seconds) in [(1_000, 5), (600, 5), (1_252, 35), (DATAGRAM_BYTES, 35)] {
             pair.weather = narrow(bytes);
@@ -52,8 +52,8 @@ fn a_busy_link_follows_the_size_down_and_up_and_loses_nothing_after_two_seconds(
 fn loss_that_came_of_the_size_leaves_the_rate_as_it_was() {
     let mut pair = Pair::new(OCEAN, 1);
     pair.weather = narrow(1_252);
-    load(&mut pair, Lane::Pieces, 2);
-    assert!(pair.ends[0].narrowed().is_some() && !pair.ends[0].pace.is_congested());
+    load(&mut pair, Lane::Shards, 2);
+    assert!(pair.ends[0].narrowed().is_some() && !pair.ends[0].congestion.is_congested());
 }
 
 #[test]
@@ -69,14 +69,14 @@ fn one_lost_signal_is_enough_to_show_that_the_path_has_narrowed() {
 }
 
 #[test]
-fn neither_random_loss_nor_a_full_line_nor_a_cut_lowers_the_size() {
+fn neither_random_loss_nor_a_full_uplink_nor_a_cut_lowers_the_size() {
     let full = Weather { bottleneck: Some((200e3, ms(20))), ..OCEAN };
     for weather in [Weather { loss: 0.05, jitter: ms(5), ..OCEAN }, full, narrow(0)] {
         let mut pair = Pair::new(OCEAN, 1);
         pair.weather = weather;
-        load(&mut pair, Lane::Pieces, 60);
+        load(&mut pair, Lane::Shards, 60);
         pair.weather = OCEAN;
-        load(&mut pair, Lane::Pieces, 3);
+        load(&mut pair, Lane::Shards, 3);
         assert_eq!(pair.ends[0].narrowed(), None, "{weather:?}");
     }
 }
@@ -90,6 +90,6 @@ fn probes_are_few_and_their_loss_brings_no_parity() {
         pair.datagrams = [0; 2];
         pair.run(ms(60_000));
         assert!(pair.datagrams[0] <= datagrams_max, "{:?}", pair.datagrams);
-        assert_eq!(pair.ends[0].pace.loss(), 0.0);
+        assert_eq!(pair.ends[0].congestion.loss(), 0.0);
     }
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use super::ENTRY_BYTES;
-use super::pace::Pace;
+use super::congestion::CongestionControl;
 use super::packet::{self, Group, Head, ITEM_OVERHEAD_BYTES, Packet, Reliable};
 use super::parity::{self, GROUP_SEGMENTS_MAX, SHARD_OVERHEAD_BYTES};
 
@@ -164,7 +164,7 @@ impl Outflow {
     }
 
     /// When it next needs a packet.
-    pub fn deadline(&self, now: Instant, pace: &Pace) -> Option<Instant> {
+    pub fn deadline(&self, now: Instant, congestion: &CongestionControl) -> Option<Instant> {
         if self.needs_tcp() {
             return None;
         }
@@ -173,32 +173,34 @@ impl Outflow {
         }
         let (copy, closing) =
             (self.copies.front().map(|copy| copy.0), self.group.as_ref().map(|open| open.closes));
-        [copy, closing, self.resend_at(pace)].into_iter().flatten().min()
+        [copy, closing, self.resend_at(congestion)].into_iter().flatten().min()
     }
 
     /// Nothing that it puts in one packet guards anything else in that packet.
-    pub fn fill(&mut self, now: Instant, pace: &Pace, packet: &mut Packet) {
+    pub fn fill(&mut self, now: Instant, congestion: &CongestionControl, packet: &mut Packet) {
         if self.needs_tcp() {
             return;
         }
         if self.group.as_ref().is_some_and(|open| open.closes <= now) {
-            self.close_group(now, pace);
+            self.close_group(now, congestion);
         }
-        while self.resend_at(pace).is_some_and(|due| due <= now) && self.resend(now, pace, packet) {}
+        while self.resend_at(congestion).is_some_and(|due| due <= now) && self.resend(now, congestion, packet)
+        {
+        }
         for _ in 0..self.copies.len() {
             let (_, number, left) = self.copies[0];
             if !self.put(number, packet) {
                 break;
             }
             self.copies.pop_front();
-            self.copy_later(now + pace.parity_wait(), number, left - 1);
+            self.copy_later(now + congestion.parity_wait(), number, left - 1);
         }
         self.parity.pop_front_if(|(head, shard)| packet.put(*head, shard));
-        while self.parity.is_empty() && self.send_new(now, pace, packet) {}
+        while self.parity.is_empty() && self.send_new(now, congestion, packet) {}
         self.forget_acknowledged();
     }
 
-    fn send_new(&mut self, now: Instant, pace: &Pace, packet: &mut Packet) -> bool {
+    fn send_new(&mut self, now: Instant, congestion: &CongestionControl, packet: &mut Packet) -> bool {
         let number = self.first_unsent;
         let Some(segment) = self.segments.get_mut((number - self.first) as usize) else { return false };
         segment.first_sent = now;
@@ -210,10 +212,10 @@ impl Outflow {
         self.first_unsent += 1;
         self.flights.push_back((now, number));
         // Copies of a small segment find room in later packets, and cost the receiver no decoding.
-        let waited = now + pace.parity_wait();
+        let waited = now + congestion.parity_wait();
         if 2 * range.len() + ITEM_OVERHEAD_BYTES <= self.segment_bytes_max {
-            self.copy_later(waited, number, parity::spares(1, pace.loss()));
-        } else if pace.loss() > 0.0 {
+            self.copy_later(waited, number, parity::spares(1, congestion.loss()));
+        } else if congestion.loss() > 0.0 {
             self.group.get_or_insert(OpenGroup {
                 first: number,
                 closes: waited,
@@ -225,15 +227,15 @@ impl Outflow {
             open.bytes += range.len();
             open.originals.push((frame.slice(range), is_last));
             if open.originals.len() == GROUP_SEGMENTS_MAX || open.bytes >= GROUP_BYTES_MAX {
-                self.close_group(now, pace);
+                self.close_group(now, congestion);
             }
         }
         true
     }
 
-    fn close_group(&mut self, now: Instant, pace: &Pace) {
+    fn close_group(&mut self, now: Instant, congestion: &CongestionControl) {
         let Some(OpenGroup { first, originals, .. }) = self.group.take() else { return };
-        let spares = parity::spares(originals.len(), pace.loss());
+        let spares = parity::spares(originals.len(), congestion.loss());
         if originals.len() == 1 {
             self.copy_later(now, first, spares);
         } else if spares > 0 && first + originals.len() as u64 > self.first {
@@ -253,26 +255,26 @@ impl Outflow {
 
     /// A receiver that has said nothing since a segment was due there may only be paused. So it gets one segment
     /// at a time, which it must answer.
-    fn is_silent_since(&self, sent: Instant, pace: &Pace) -> bool {
-        self.answered <= sent + pace.round_trip()
+    fn is_silent_since(&self, sent: Instant, congestion: &CongestionControl) -> bool {
+        self.answered <= sent + congestion.round_trip()
     }
 
-    fn resend_at(&self, pace: &Pace) -> Option<Instant> {
+    fn resend_at(&self, congestion: &CongestionControl) -> Option<Instant> {
         let &(sent, _) = self.flights.front()?;
-        // On a congested line an early resend would only lengthen the queue.
-        if self.newest_arrival > sent + 2 * pace.parity_wait() && !pace.is_congested() {
+        // On a congested path an early resend would only lengthen the queue.
+        if self.newest_arrival > sent + 2 * congestion.parity_wait() && !congestion.is_congested() {
             return Some(self.answered);
         }
-        let since = if self.is_silent_since(sent, pace) { sent.max(self.probed.0) } else { sent };
-        Some(since + pace.resend_wait())
+        let since = if self.is_silent_since(sent, congestion) { sent.max(self.probed.0) } else { sent };
+        Some(since + congestion.resend_wait())
     }
 
-    fn resend(&mut self, now: Instant, pace: &Pace, packet: &mut Packet) -> bool {
+    fn resend(&mut self, now: Instant, congestion: &CongestionControl, packet: &mut Packet) -> bool {
         let (sent, number) = self.flights[0];
         if !self.put(number, packet) {
             return false;
         }
-        let resends = if self.is_silent_since(sent, pace) {
+        let resends = if self.is_silent_since(sent, congestion) {
             self.probed.0 = now;
             &mut self.probed.1
         } else {

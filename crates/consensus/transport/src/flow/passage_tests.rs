@@ -33,7 +33,7 @@ fn a_path_that_has_healed_is_used_again() {
 }
 
 #[test]
-fn a_sample_shows_a_narrow_line_and_not_a_busy_receiver() {
+fn a_sample_shows_a_narrow_uplink_and_not_a_busy_receiver() {
     let longest = |weather| {
         let mut pair = Pair::new(weather, 1);
         let sample = |_| {
@@ -56,10 +56,10 @@ fn a_sample_counts_signals_as_flying_until_their_receipt_comes() {
 }
 
 #[test]
-fn a_full_line_gets_neither_copies_nor_parity() {
+fn a_full_uplink_gets_neither_copies_nor_parity() {
     let delivered = |bytes: usize, is_full| {
         let mut pair = Pair::new(Weather { loss: 0.05, ..OCEAN }, 1);
-        pair.ends[0].set_line_full(is_full);
+        pair.ends[0].set_uplink_full(is_full);
         pair.stream((Lane::Votes, bytes, 1), ms(50), 200);
         pair.run(ms(3000));
         pair.assert_reliable_frames_arrived_once_and_in_order();

@@ -2,14 +2,14 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::RngSeed;
-use switchyard_types::link::PIECE_FRAME_BYTES;
+use switchyard_types::link::SHARD_FRAME_BYTES;
 
 use super::fixture::*;
 use super::packet::Group;
 use super::*;
 
-const fn pieces(count: usize) -> (Lane, usize, usize) {
-    (Lane::Pieces, PIECE_FRAME_BYTES, count)
+const fn shards(count: usize) -> (Lane, usize, usize) {
+    (Lane::Shards, SHARD_FRAME_BYTES, count)
 }
 
 fn slowest(pair: &Pair) -> Duration {
@@ -87,9 +87,9 @@ fn an_origins_batches_are_hardly_ever_held_up_and_take_few_packets() {
 fn neither_idleness_nor_random_loss_slows_a_burst() {
     for loss in [0.0, 0.01, 0.05] {
         let mut pair = Pair::new(Weather { loss, ..OCEAN }, 2);
-        pair.stream(pieces(20), ms(10), 1_000);
+        pair.stream(shards(20), ms(10), 1_000);
         pair.run(ms(5_000));
-        pair.stream(pieces(1_000), ms(1_000), 1);
+        pair.stream(shards(1_000), ms(1_000), 1);
         assert!(slowest(&pair) < OCEAN.one_way + ms(50), "{:?}", slowest(&pair));
         assert!(pair.arrived.len() as f64 >= pair.sent.len() as f64 * (1.0 - 1.2 * loss));
     }
@@ -99,7 +99,7 @@ fn neither_idleness_nor_random_loss_slows_a_burst() {
 fn a_signal_overtakes_a_burst() {
     let mut pair = Pair::new(OCEAN, 3);
     (0..20).for_each(|_| pair.send(Lane::Batches, 100_000));
-    pair.stream(pieces(1_000), ms(10), 1);
+    pair.stream(shards(1_000), ms(10), 1);
     pair.stream((Lane::Signals, 100, 1), ms(500), 1);
     assert_eq!(pair.arrived.iter().find(|frame| frame.0 == Lane::Signals).unwrap().2, OCEAN.one_way);
     assert_eq!(pair.arrived.len(), pair.sent.len());
@@ -108,7 +108,7 @@ fn a_signal_overtakes_a_burst() {
 #[test]
 fn a_bottleneck_of_twice_the_load_costs_nothing_at_one_percent_loss() {
     let mut pair = Pair::new(Weather { loss: 0.01, bottleneck: Some((2.9e6, ms(50))), ..OCEAN }, 4);
-    pair.stream(pieces(10), ms(10), 2_000);
+    pair.stream(shards(10), ms(10), 2_000);
     assert!(slowest(&pair) < OCEAN.one_way + ms(10));
 }
 
@@ -116,17 +116,17 @@ fn a_bottleneck_of_twice_the_load_costs_nothing_at_one_percent_loss() {
 fn overload_neither_collapses_nor_fills_a_bottleneck_and_is_forgotten_in_ten_seconds() {
     for queue_max in [ms(20), ms(100), ms(1_000)] {
         let mut pair = Pair::new(Weather { bottleneck: Some((1e6, queue_max)), ..OCEAN }, 5);
-        pair.stream(pieces(30), ms(10), 500);
+        pair.stream(shards(30), ms(10), 500);
         (pair.arrived, pair.datagrams, pair.bottleneck_idle) = Default::default();
-        pair.stream(pieces(30), ms(10), 2_000);
-        let used = (pair.arrived.len() * PIECE_FRAME_BYTES) as f64 / 20e6;
+        pair.stream(shards(30), ms(10), 2_000);
+        let used = (pair.arrived.len() * SHARD_FRAME_BYTES) as f64 / 20e6;
         let (passed, idle) = (pair.arrived.len() as f64 / pair.datagrams[0] as f64, pair.bottleneck_idle);
         println!("queue {queue_max:?}: {used} used, {passed} passed, idle {idle:?}");
         assert!(used > 0.7 && passed > 0.85 && idle > ms(1_000));
         pair.weather = OCEAN;
-        pair.stream(pieces(1), ms(10), 1_000);
+        pair.stream(shards(1), ms(10), 1_000);
         pair.arrived.clear();
-        pair.stream(pieces(1_000), ms(1_000), 1);
+        pair.stream(shards(1_000), ms(1_000), 1);
         assert!(slowest(&pair) < OCEAN.one_way + ms(50));
     }
 }
@@ -143,7 +143,7 @@ fn bursts_learn_a_bottleneck_and_then_take_about_its_time() {
 }
 
 /// Goes through the spells again and again, with ten times the traffic in every fifth turn, and returns the longest
-/// that a batch took. While the line's delay stays the same, the link must never lower its rate. Where that delay drops, datagrams
+/// that a batch took. While the path's delay stays the same, the link must never lower its rate. Where that delay drops, datagrams
 /// overtake others, which count as lost until they come.
 fn slowest_in_spells(spells: &[(Weather, usize)]) -> Duration {
     let mut pair = Pair::new(spells[0].0, 9);
@@ -153,7 +153,10 @@ fn slowest_in_spells(spells: &[(Weather, usize)]) -> Duration {
             pair.weather = weather;
             for _ in 0..milliseconds / 10 {
                 pair.stream((Lane::Batches, 1_200, if turn % 5 == 0 { 30 } else { 3 }), ms(10), 1);
-                assert!(may_reorder || !pair.ends[0].pace.is_congested(), "the rate fell in turn {turn}");
+                assert!(
+                    may_reorder || !pair.ends[0].congestion.is_congested(),
+                    "the rate fell in turn {turn}"
+                );
             }
         }
     }
@@ -164,7 +167,7 @@ fn slowest_in_spells(spells: &[(Weather, usize)]) -> Duration {
     slowest(&pair)
 }
 
-/// On the longest line, about one seed in 25 exceeds the limit without any cut of the rate. See `journal/bugs/a-resend-between-busy-processors.md`.
+/// On the longest path, about one seed in 25 exceeds the limit without any cut of the rate. See `journal/bugs/a-resend-between-busy-processors.md`.
 #[test]
 fn waiting_for_a_processor_is_not_taken_for_congestion() {
     for (loss, one_way) in [(0.0, ms(1)), (0.01, ms(10)), (0.01, ms(75))] {
@@ -182,7 +185,7 @@ fn a_backlog_in_the_sockets_is_not_taken_for_congestion() {
 }
 
 #[test]
-fn a_long_delay_on_the_line_is_not_taken_for_congestion_while_the_sockets_add_more() {
+fn a_long_delay_on_the_path_is_not_taken_for_congestion_while_the_sockets_add_more() {
     let starved =
         |step: u64| Weather { one_way: OCEAN.one_way + ms(15 * step), backlog: ms(35 * step), ..OCEAN };
     let spells = Vec::from_iter((0..=10).map(|step| (starved(step), if step == 10 { 1_500 } else { 150 })));
@@ -190,21 +193,21 @@ fn a_long_delay_on_the_line_is_not_taken_for_congestion_while_the_sockets_add_mo
 }
 
 #[test]
-fn spells_of_delay_on_the_line_are_not_taken_for_congestion() {
+fn spells_of_delay_on_the_path_are_not_taken_for_congestion() {
     let slow = Weather { one_way: OCEAN.one_way + ms(50), ..OCEAN };
     assert!(slowest_in_spells(&[(OCEAN, 300), (slow, 700)]) < slow.one_way + ms(50));
 }
 
 #[test]
-fn a_link_uses_a_line_with_a_deep_queue_and_keeps_it_short_on_a_busy_processor_too() {
+fn a_link_uses_a_path_with_a_deep_queue_and_keeps_it_short_on_a_busy_processor_too() {
     for absence_max in [ms(0), ms(30)] {
         let mut pair = Pair::new(Weather { bottleneck: Some((1e6, ms(5_000))), absence_max, ..OCEAN }, 10);
-        pair.stream(pieces(15), ms(10), 1_000);
+        pair.stream(shards(15), ms(10), 1_000);
         let first = slowest(&pair);
         (pair.arrived, pair.bottleneck_idle) = Default::default();
         for _ in 0..2_000 {
             pair.send(Lane::Signals, 100);
-            pair.stream(pieces(15), ms(10), 1);
+            pair.stream(shards(15), ms(10), 1);
         }
         pair.arrived.retain(|frame| frame.0 == Lane::Signals);
         let (signal, used) = (slowest(&pair), 1.0 - pair.bottleneck_idle.div_duration_f64(ms(20_000)));
@@ -218,18 +221,18 @@ fn a_link_uses_a_line_with_a_deep_queue_and_keeps_it_short_on_a_busy_processor_t
 #[test]
 fn a_longer_route_is_not_taken_for_congestion() {
     let mut pair = Pair::new(Weather { one_way: ms(1), ..OCEAN }, 6);
-    pair.stream(pieces(10), ms(10), 100);
+    pair.stream(shards(10), ms(10), 100);
     pair.weather = OCEAN;
-    pair.stream(pieces(10), ms(10), 500);
+    pair.stream(shards(10), ms(10), 500);
     pair.arrived.clear();
-    pair.stream(pieces(10), ms(10), 500);
+    pair.stream(shards(10), ms(10), 500);
     assert!(slowest(&pair) < OCEAN.one_way + ms(5));
 }
 
 #[test]
 fn frames_go_by_tcp_while_all_datagrams_or_those_of_the_least_size_are_lost() {
     for (datagram_bytes_max, lane, patience) in
-        [(0, Lane::Pieces, 1), (500, Lane::Pieces, 2), (500, Lane::Batches, 2)]
+        [(0, Lane::Shards, 1), (500, Lane::Shards, 2), (500, Lane::Batches, 2)]
     {
         let mut pair = Pair::new(OCEAN, 7);
         let run = |pair: &mut Pair, seconds: usize| {

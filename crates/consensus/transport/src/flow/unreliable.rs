@@ -110,17 +110,17 @@ impl Joiner {
 
 #[cfg(test)]
 mod tests {
-    use switchyard_types::link::PIECE_FRAME_BYTES;
+    use switchyard_types::link::SHARD_FRAME_BYTES;
 
     use super::*;
     use crate::envelope::ENVELOPE_BYTES;
     use crate::flow::{STAMP_BYTES, payload_bytes_max};
 
     #[test]
-    fn a_whole_piece_fits_a_datagram_over_ipv6_too() {
+    fn a_whole_shard_fits_a_datagram_over_ipv6_too() {
         const DATAGRAM_BYTES: usize = 1_440;
         let (mut queue, mut packet) = (Queue::default(), Packet::default());
-        queue.push(Instant::now(), vec![1; PIECE_FRAME_BYTES].into());
+        queue.push(Instant::now(), vec![1; SHARD_FRAME_BYTES].into());
         packet.begin(DATAGRAM_BYTES - ENVELOPE_BYTES - STAMP_BYTES);
         queue.fill(&mut packet, payload_bytes_max(DATAGRAM_BYTES), &mut 0);
         assert!(queue.is_empty());

@@ -7,7 +7,7 @@ use switchyard_types::{Committee, ValidatorId};
 
 use super::sending::Sending;
 use super::{Event, Links, SLICE};
-use crate::fairness::{Allowance, Line, Stopwatch};
+use crate::fairness::{Allowance, PeerQueue, Stopwatch};
 use crate::flow::Class;
 use crate::link::Scratch;
 use crate::udp::{SLOT_BYTES, SLOTS};
@@ -17,10 +17,10 @@ const CLASSES: [Class; 2] = [Class::Urgent, Class::Heavy];
 const FRAME_COST: Duration = Duration::from_micros(2);
 
 pub(super) struct Receiving {
-    ready: [Line; 2],
+    ready: [PeerQueue; 2],
     allowances: Vec<Allowance>,
     /// The peers that draw on the reserve.
-    busy: [Line; 2],
+    busy: [PeerQueue; 2],
     reserve: Allowance,
     stopwatch: Stopwatch,
     held_bytes_per_peer: usize,
@@ -69,7 +69,7 @@ impl Receiving {
                 if class == Class::Heavy && now >= end {
                     break;
                 }
-                let peer = self.ready[class as usize].next().expect("the line was counted");
+                let peer = self.ready[class as usize].next().expect("the queue was counted");
                 if self.allowances[peer.index()].is_spent(now) {
                     self.busy[class as usize].join(peer);
                     links.counters.turns_throttled += u64::from(self.reserve.is_spent(now));
@@ -124,6 +124,6 @@ impl Receiving {
     }
 }
 
-fn is_waiting(lines: &[Line; 2]) -> bool {
-    lines.iter().any(|line| !line.is_empty())
+fn is_waiting(peer_queues: &[PeerQueue; 2]) -> bool {
+    peer_queues.iter().any(|peer_queue| !peer_queue.is_empty())
 }

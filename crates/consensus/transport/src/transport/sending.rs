@@ -9,7 +9,7 @@ use switchyard_types::{Committee, ValidatorId};
 
 use super::{Links, SLICE};
 use crate::bucket::Bucket;
-use crate::fairness::Line;
+use crate::fairness::PeerQueue;
 use crate::flow::Class;
 use crate::link::{DELAY_SLACK, OpenLink, Scratch};
 use crate::porter::Porter;
@@ -30,10 +30,10 @@ const HEAVY_SLICE_MAX: Duration = Duration::from_millis(5);
 
 pub(super) struct Sending {
     pub share_bytes: usize,
-    urgent: Line,
-    heavy: Line,
-    bulk: Line,
-    pace: Bucket,
+    urgent: PeerQueue,
+    heavy: PeerQueue,
+    bulk: PeerQueue,
+    pacer: Bucket,
     urgent_pace: Bucket,
     urgent_interval: Duration,
     /// When each link next has something to send, in order and by peer.
@@ -46,10 +46,10 @@ impl Sending {
     pub fn new(now: Instant, share_bytes: usize, committee: Committee) -> Self {
         Self {
             share_bytes,
-            urgent: Line::default(),
-            heavy: Line::default(),
-            bulk: Line::default(),
-            pace: Bucket::full(now, BURST_DATAGRAMS * DATAGRAM_INTERVAL),
+            urgent: PeerQueue::default(),
+            heavy: PeerQueue::default(),
+            bulk: PeerQueue::default(),
+            pacer: Bucket::full(now, BURST_DATAGRAMS * DATAGRAM_INTERVAL),
             urgent_pace: Bucket::full(now, BURST_DATAGRAMS * URGENT_INTERVAL),
             urgent_interval: URGENT_INTERVAL * u32::from(committee.groups() > 1),
             timers: BTreeSet::new(),
@@ -86,7 +86,7 @@ impl Sending {
         }
         let urgent =
             if self.urgent.is_empty() { self.timers.first().map(|(due, _)| *due) } else { Some(now) };
-        let heavy = (!self.heavy.is_empty()).then(|| self.pace.usable_at(now));
+        let heavy = (!self.heavy.is_empty()).then(|| self.pacer.usable_at(now));
         urgent.map(|due| due.max(self.urgent_pace.usable_at(now))).into_iter().chain(heavy).min()
     }
 
@@ -99,7 +99,7 @@ impl Sending {
             if self.urgent_pace.is_empty(by) {
                 break;
             }
-            let peer = self.urgent.next().expect("the line was counted");
+            let peer = self.urgent.next().expect("the queue was counted");
             self.take_turn(links, peer, |sending, link, now| {
                 let count = link.send_datagrams(now, Class::Urgent, u32::MAX, &mut sending.scratch);
                 sending.urgent_pace.spend(now, count * sending.urgent_interval);
@@ -111,12 +111,12 @@ impl Sending {
         let mut unannounced = 0;
         let within = |end: Instant| Some(Instant::now()).filter(|now| *now < end);
         let end = Instant::now() + woke.elapsed().clamp(SLICE, HEAVY_SLICE_MAX);
-        while within(end).is_some_and(|now| !self.pace.is_empty(now))
+        while within(end).is_some_and(|now| !self.pacer.is_empty(now))
             && let Some(peer) = self.heavy.next()
         {
             self.take_turn(links, peer, |sending, link, now| {
                 let count = link.send_datagrams(now, Class::Heavy, TURN_DATAGRAMS, &mut sending.scratch);
-                sending.pace.spend(now, count * DATAGRAM_INTERVAL);
+                sending.pacer.spend(now, count * DATAGRAM_INTERVAL);
                 unannounced += count;
                 Ok(count)
             });
@@ -154,10 +154,11 @@ impl Sending {
                 Err(error) => links.close(peer, &error.into()),
             }
         }
-        let lines = [(&mut self.urgent, now), (&mut self.heavy, now), (&mut self.bulk, now + DELAY_SLACK)];
-        for ((line, by), deadline) in lines.into_iter().zip(&mut deadlines) {
+        let peer_queues =
+            [(&mut self.urgent, now), (&mut self.heavy, now), (&mut self.bulk, now + DELAY_SLACK)];
+        for ((peer_queue, by), deadline) in peer_queues.into_iter().zip(&mut deadlines) {
             if deadline.take_if(|due| *due <= by).is_some() {
-                line.join(peer);
+                peer_queue.join(peer);
             }
         }
         let wake = deadlines.into_iter().flatten().min();

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
 use switchyard_transport::{Counters, Wan};
-use switchyard_types::link::{Lane, PIECE_FRAME_BYTES, Recipient};
+use switchyard_types::link::{Lane, Recipient, SHARD_FRAME_BYTES};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -48,12 +48,12 @@ fn on_a_lossy_link_parity_mends_frames_and_they_arrive_once_and_in_order() {
 }
 
 #[test]
-fn the_emulated_network_really_loses_pieces() {
+fn the_emulated_network_really_loses_shards() {
     let network = Network::new(2);
     let mut nodes = [lossy(&network, 0), network.start(1)];
     open_passage(&mut nodes);
     for _ in 0..1_000 {
-        nodes[0].transport.send(Recipient::Others, Lane::Pieces, &vec![1; PIECE_FRAME_BYTES].into());
+        nodes[0].transport.send(Recipient::Others, Lane::Shards, &vec![1; SHARD_FRAME_BYTES].into());
     }
     let end = Instant::now() + Duration::from_secs(1);
     run_until(&mut nodes, |_| Instant::now() >= end);
@@ -61,20 +61,20 @@ fn the_emulated_network_really_loses_pieces() {
 }
 
 #[test]
-fn signals_of_any_size_and_pieces_share_datagrams() {
+fn signals_of_any_size_and_shards_share_datagrams() {
     let network = Network::new(2);
     let mut nodes = [network.start(0), network.start(1)];
     open_passage(&mut nodes);
     let before = nodes[0].transport.counters().datagrams_sent;
-    let pieces = [(Lane::Pieces, PIECE_FRAME_BYTES); 60];
+    let shards = [(Lane::Shards, SHARD_FRAME_BYTES); 60];
     let frames =
-        [&[(Lane::Signals, Lane::Signals.frame_bytes_max()), (Lane::Signals, 1)], &pieces[..]].concat();
+        [&[(Lane::Signals, Lane::Signals.frame_bytes_max()), (Lane::Signals, 1)], &shards[..]].concat();
     for &(lane, bytes) in &frames {
         nodes[0].transport.send(Recipient::Others, lane, &vec![1; bytes].into());
     }
     run_until(&mut nodes, |[_, b]| b.frames.len() == frames.len());
     let arrived = |bytes| nodes[1].frames.iter().filter(|(_, frame)| *frame == vec![1; bytes]).count();
-    assert_eq!([Lane::Signals.frame_bytes_max(), 1, PIECE_FRAME_BYTES].map(arrived), [1, 1, 60]);
+    assert_eq!([Lane::Signals.frame_bytes_max(), 1, SHARD_FRAME_BYTES].map(arrived), [1, 1, 60]);
     assert!((6..20).contains(&(nodes[0].transport.counters().datagrams_sent - before)));
 }
 

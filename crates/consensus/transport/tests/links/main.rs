@@ -126,11 +126,11 @@ fn a_replaced_key_loses_its_link() {
 fn the_keys_of_a_recovery_displace_those_of_a_longer_chain_that_it_gave_up() {
     let network = Network::new(2);
     let options = |me, epochs| Options { key_seed: key_seed(me, 2), epochs, ..network.options(me) };
-    let standing = network.epochs_ended_in(Round(1 << 63), 2);
-    let mut nodes = [options(0, network.epochs(3)), options(1, standing.clone())].map(Node::start);
+    let canonical = network.epochs_ended_in(Round(1 << 63), 2);
+    let mut nodes = [options(0, network.epochs(3)), options(1, canonical.clone())].map(Node::start);
     run_until(&mut nodes, |[a, _]| a.fails_with(1, "not its key in epoch 3"));
-    nodes[0].transport.pin(&standing);
-    assert!(nodes[0].transport.connector().check_key(ValidatorId(1), standing.current().keys[1]).is_ok());
+    nodes[0].transport.pin(&canonical);
+    assert!(nodes[0].transport.connector().check_key(ValidatorId(1), canonical.current().keys[1]).is_ok());
     link(&mut nodes);
 }
 
@@ -153,8 +153,8 @@ fn no_longer_chain_or_recovery_of_retired_keys_displaces_a_checkpoint() {
 /// Validator 1 holds a recovery with the keys of epoch 2, and shows that of `its_epoch`. Validator 0 has gone on to epoch 3.
 fn returned_machine(its_epoch: u64) -> ([Node; 2], mpsc::Receiver<Notice>, EpochChain) {
     let network = Network::new(2);
-    let (standing, (arrive, notices)) = (network.epochs_ended_in(Round(1 << 63), 2), mpsc::channel());
-    let nodes = [(0, network.epochs(3), 3), (1, standing.clone(), its_epoch)].map(|(me, epochs, key)| {
+    let (canonical, (arrive, notices)) = (network.epochs_ended_in(Round(1 << 63), 2), mpsc::channel());
+    let nodes = [(0, network.epochs(3), 3), (1, canonical.clone(), its_epoch)].map(|(me, epochs, key)| {
         let node = Node::start(Options {
             key_seed: key_seed(me, key),
             epochs: epochs.clone(),
@@ -166,14 +166,14 @@ fn returned_machine(its_epoch: u64) -> ([Node; 2], mpsc::Receiver<Notice>, Epoch
         node.transport.connector().exchange_notices(&epochs, noticer);
         node
     });
-    (nodes, notices, standing)
+    (nodes, notices, canonical)
 }
 
 #[test]
 fn a_machine_that_returns_with_undone_keys_hears_of_the_recovery_without_a_link() {
-    let (mut nodes, notices, standing) = returned_machine(2);
+    let (mut nodes, notices, canonical) = returned_machine(2);
     let notice = notices.recv_timeout(PATIENCE).expect("it never hears of the recovery");
-    assert_eq!((notice.from, notice.epochs.handoffs()), (ValidatorId(1), standing.handoffs()));
+    assert_eq!((notice.from, notice.epochs.handoffs()), (ValidatorId(1), canonical.handoffs()));
     nodes.iter_mut().for_each(Node::turn);
     assert!(nodes.iter().all(|node| node.links.is_empty()));
 }
@@ -206,6 +206,20 @@ fn a_peer_that_falls_silent_is_reported_down_but_an_idle_one_is_not() {
 }
 
 #[test]
+fn a_link_outlasts_a_freeze_of_both_its_ends() {
+    let network = Network::new(2);
+    let mut nodes = [network.start(0), network.start(1)];
+    link(&mut nodes);
+    let linked = Instant::now();
+    run_until(&mut nodes, |_| linked.elapsed() > Duration::from_millis(600));
+    nodes.iter_mut().for_each(|node| node.links.clear());
+    std::thread::sleep(Duration::from_millis(3_500));
+    let thawed = Instant::now();
+    run_until(&mut nodes, |_| thawed.elapsed() > Duration::from_millis(1_500));
+    assert!(nodes.iter().all(|node| node.links.is_empty()));
+}
+
+#[test]
 fn a_peer_that_never_reads_fills_only_its_share_and_leaves_room_for_votes() {
     let network = Network::new(2);
     let (mut nodes, _deaf) = ([network.start(0)], network.start_raw(1));
@@ -223,7 +237,7 @@ fn a_peer_that_never_reads_fills_only_its_share_and_leaves_room_for_votes() {
 }
 
 #[test]
-fn a_peer_on_a_slow_line_keeps_its_link_while_either_connection_moves() {
+fn a_peer_on_a_slow_uplink_keeps_its_link_while_either_connection_moves() {
     let network = Network::new(2);
     let (mut nodes, (_connector, links)) = ([network.start(0)], network.start_raw(1));
     let mut link = links.recv_timeout(PATIENCE).unwrap();

@@ -54,11 +54,11 @@ fn a_leaver_is_cut_off_and_told_why_but_dismissed_only_by_a_quorum_that_has_save
 #[test]
 fn a_retirement_that_a_recovery_gave_up_neither_counts_nor_prevents_a_link() {
     let network = Network::new(3);
-    let (mut standing, mut given_up) = (network.epochs(1), network.epochs(1));
-    network.end_epoch(&mut standing, Round(1 << 63), 1, |_| {});
+    let (mut canonical, mut given_up) = (network.epochs(1), network.epochs(1));
+    network.end_epoch(&mut canonical, Round(1 << 63), 1, |_| {});
     network.end_epoch(&mut given_up, Round(0), 1, retire(2));
     network.end_epoch(&mut given_up, Round(0), 1, |_| {});
-    let mut nodes = [(0, standing), (1, given_up)]
+    let mut nodes = [(0, canonical), (1, given_up)]
         .map(|(me, epochs)| Node::start(Options { epochs, ..network.options(me) }));
     link(&mut nodes);
     assert_eq!(nodes[0].proved, None);

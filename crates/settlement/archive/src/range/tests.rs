@@ -3,6 +3,12 @@
 use std::sync::Arc;
 
 use switchyard_replica::{AnyLedger, Application};
+use switchyard_types::{
+    AccountId, Action, Batch, BatchRef, Certificate, Committee, Content, EpochChain, EpochConfig,
+    EpochNumber, FaultModel, Generation, Genesis, Handoffs, Outcome, Proposal, ProposalContent, ProposalId,
+    Quorum, Round, SEAL, SecretKey, Sequence, Slot, Statement, Submission, SubmissionId, Terms, TestKey,
+    TestNetwork, Timestamp, Transfer, ValidatorId,
+};
 use tempfile::TempDir;
 
 use super::*;
@@ -11,7 +17,7 @@ use crate::format::{End, IndexEntry, Lineage, Object, Start};
 use crate::shelf::Label;
 
 mod lies;
-mod losses;
+mod rollbacks;
 
 const TEST: TestNetwork = TestNetwork::new(1, 4, 100);
 

@@ -11,7 +11,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
 use parking_lot::Mutex;
 use switchyard_api::{Cause, DESCRIPTORS, REQUEST_BYTES_MAX, Refusal};
-use switchyard_door::Charge;
+use switchyard_limits::Charge;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderName, HeaderValue, Request, Response};

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming};
 use parking_lot::Mutex;
-use switchyard_door::Charge;
+use switchyard_limits::Charge;
 use tonic::Status;
 
 use super::{Call, Kind, busy};

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Action, Content, Height, InstitutionId, LineRef, Submission, full_bic};
 use tonic::Request;
 
 pub use self::service::Private;

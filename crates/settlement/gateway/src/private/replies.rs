@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use serde_json::{Map, Value};
 use switchyard_api::*;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, CurrenciesProof, Deal, Digest, Entry, Height, HoldKind, HoldLabels, HoldProof, HoldRecord,
+    Inclusion, LabelTail, Name, Receipt, StateSummary, encode, labels_id, share_id,
+};
 
 use super::Asker;
 use crate::read::{finality, no_account, no_line};

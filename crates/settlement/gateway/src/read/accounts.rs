@@ -6,7 +6,7 @@ use bytes::Bytes;
 use prost::Message;
 use switchyard_api::*;
 use switchyard_ledger::ReadError;
-use switchyard_types::*;
+use switchyard_types::{Account, AccountId, AccountProof, AccountsProof, Height, encode};
 
 use super::quotas::{Quota, Turn};
 use super::turns::Source;

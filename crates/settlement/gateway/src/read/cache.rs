@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use switchyard_api::{OutcomesDigest, Refusal};
 use switchyard_replica::RecentIds;
-use switchyard_types::*;
+use switchyard_types::{Digest, Entry, Execution, Height, Lookup, MerkleTree, Outcome, Scope, Step, encode};
 
 use super::quotas::Turn;
 use super::turns::Source;
@@ -321,7 +321,7 @@ mod tests {
         let manual = include_str!("../../../../../docs/operations/running.md");
         for bytes in [
             CACHED_OUTCOMES_BYTES_MAX + CACHED_ENTRIES_BYTES_MAX,
-            crate::limits::ERRAND_REPLIES_BYTES_MAX,
+            crate::limits::PROXY_REPLIES_BYTES_MAX,
             crate::limits::CACHED_ROWS_BYTES_MAX,
         ] {
             assert!(manual.contains(&format!("| {} MiB", bytes >> 20)));

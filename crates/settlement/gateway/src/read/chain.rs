@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_types::*;
+use switchyard_types::{Block, Digest, EpochNumber, Height, Timestamp, encode};
 
 use super::closing;
 use super::quotas::Quota;
@@ -36,7 +36,7 @@ pub async fn block(
     if caller.is_greedy_for(CallSort::Blocks, 0) {
         return Err(context.refusal(Cause::Busy, "this connection has no room for the block"));
     }
-    context.turns.line.admit(held.bytes()).await;
+    context.turns.uplink.admit(held.bytes()).await;
     Ok(reply)
 }
 

@@ -3,7 +3,9 @@
 use std::time::SystemTime;
 
 use switchyard_engine::Input;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Batch, Content, SecretKey, Submission, SubmissionId, Terms, Timestamp, Transfer,
+};
 use tokio::time::Instant;
 
 use crate::context::Context;

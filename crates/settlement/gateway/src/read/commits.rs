@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use switchyard_api::{CommitReply, Refusal, Span};
 use switchyard_store::{History, Passage, Point, ReadError};
-use switchyard_types::*;
+use switchyard_types::{Commit, EpochNumber, Header, Height, Sequence, encode};
 
 use super::follow::follow;
 use super::freshness::Checker;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use switchyard_api::*;
-use switchyard_types::*;
+use switchyard_types::{CurrenciesProof, Height, encode};
 
 use super::quotas::Quota;
 use super::turns::Source;

@@ -30,7 +30,7 @@ pub async fn fetch(
     let stored: Vec<_> = served.frames.into_iter().filter_map(contents).collect();
     let bytes = stored.iter().map(Bytes::len).sum();
     let _read = caller.charge(bytes);
-    context.turns.line.admit(bytes).await;
+    context.turns.uplink.admit(bytes).await;
     match caller.reserve_reply(bytes).await {
         Some(_held) => Ok(FetchReply { stored }),
         None => Err(context.refusal(Cause::Busy, "this connection has no room for the reply")),

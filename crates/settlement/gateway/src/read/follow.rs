@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use switchyard_api::{BlockReply, Cause, Refusal, Span};
-use switchyard_types::*;
+use switchyard_types::Height;
 
 use super::chain::block_reply;
 pub use super::commits::{commits_in_pieces, whole_commits};
@@ -80,13 +80,13 @@ pub fn follow<T: Message + 'static>(
             context.view.reached(next).await;
             if next > proved {
                 proved = context.view.height();
-                context.require_standing(&outlet.caller, checker).await?;
+                context.require_canonical(&outlet.caller, checker).await?;
             }
             let read = read.clone();
             let (replies, last) =
                 context.read(Source::Follower, move |context| read(context, next..=until)).await?;
             let held = outlet.caller.charge(replies.iter().map(T::encoded_len).sum());
-            context.turns.line.admit(held.bytes()).await;
+            context.turns.uplink.admit(held.bytes()).await;
             drop(held);
             outlet.send(replies).await?;
             next = last.next();

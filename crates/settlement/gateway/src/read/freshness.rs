@@ -1,12 +1,12 @@
-//! What a read waits for: the word of a quorum, given after the read arrived, that this validator's chain stands, and
+//! What a read waits for: the word of a quorum, given after the read arrived, that this validator's chain is canonical, and
 //! perhaps that it has reached the latest block.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::{
-    CHECKS_FRESHNESS_HEADER, Cause, FreshnessReply, FreshnessRequest, LatestBlock, NO_QUORUM_FOR_LATEST,
-    NO_QUORUM_FOR_STANDING, Refusal,
+    CHECKS_FRESHNESS_HEADER, Cause, FreshnessReply, FreshnessRequest, LatestBlock,
+    NO_QUORUM_FOR_CANONICAL_CHAIN, NO_QUORUM_FOR_LATEST, Refusal,
 };
 use switchyard_types::{Digest, Handoff, Height, Nonce};
 use tonic::Request;
@@ -17,7 +17,7 @@ use super::quotas::Quota;
 use crate::context::Context;
 use crate::room::Caller;
 
-/// Who sees to it that a read of the past is of a chain that stands.
+/// Who sees to it that a read of the past is of a canonical chain.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Checker {
     Validator,
@@ -46,7 +46,7 @@ pub async fn freshness(
         let _turn = context.turn(caller, Quota::Proofs, 1).await?;
         context.prove_latest(Some(leaf)).await?
     } else {
-        context.prove_standing(caller, Some(leaf)).await?
+        context.prove_canonical(caller, Some(leaf)).await?
     };
     Ok(FreshnessReply { proof: attested.proof().into(), epoch: attested.epoch.0, height: attested.height.0 })
 }
@@ -88,18 +88,18 @@ impl Context {
     }
 
     /// Refuses a read of the past if a recovery may have given up this validator's chain.
-    pub(crate) async fn require_standing(
+    pub(crate) async fn require_canonical(
         self: &Arc<Self>,
         caller: &Caller,
         checker: Checker,
     ) -> Result<(), Refusal> {
         match checker {
-            Checker::Validator => self.prove_standing(caller, None).await.map(drop),
+            Checker::Validator => self.prove_canonical(caller, None).await.map(drop),
             Checker::Client => Ok(()),
         }
     }
 
-    async fn prove_standing(
+    async fn prove_canonical(
         self: &Arc<Self>,
         caller: &Caller,
         leaf: Option<Digest>,
@@ -108,7 +108,7 @@ impl Context {
         self.freshness
             .ask(leaf, false)
             .await
-            .ok_or_else(|| self.refusal(Cause::Behind, NO_QUORUM_FOR_STANDING))
+            .ok_or_else(|| self.refusal(Cause::Behind, NO_QUORUM_FOR_CANONICAL_CHAIN))
     }
 
     pub(super) fn nonce_if_any(&self, bytes: &[u8]) -> Result<Option<Nonce>, Refusal> {

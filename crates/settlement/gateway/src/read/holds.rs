@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_ledger::Names;
-use switchyard_types::*;
+use switchyard_types::{Digest, Height, HoldRecord, encode, labels_id};
 
 use super::quotas::{Quota, Turn};
 use super::turns::Source;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use switchyard_api::{Cause, LineReply, LineRequest, Refusal, line_reply};
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, Height};
 
 use super::quotas::Quota;
 use crate::context::Context;

@@ -1,7 +1,7 @@
 //! Requests that hold a list, which can take twenty times its bytes once decoded. Each is counted before it waits.
 
 use switchyard_api::*;
-use switchyard_door::Charge;
+use switchyard_limits::Charge;
 use switchyard_types::limits::NAME_BYTES_MAX;
 
 use crate::context::Context;

@@ -12,7 +12,6 @@ mod fetch;
 pub mod follow;
 mod freshness;
 mod holds;
-mod line;
 mod line_receipt;
 pub mod lists;
 mod membership;
@@ -27,6 +26,7 @@ mod roster;
 mod rows;
 mod status;
 mod turns;
+mod uplink;
 mod witness;
 
 pub use accounts::{accounts, finality, no_account};

@@ -10,16 +10,18 @@ use parking_lot::Mutex;
 use switchyard_api::movements_request::Holder;
 use switchyard_api::{Cause, Movement, Movements, MovementsDigest, MovementsRequest, Refusal};
 use switchyard_replica::Activity;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Block, EffectKind, Entry, Header, Height, LineRef, Operation, ValidatorId,
+};
 
 use super::follow::{each_block, follow};
 use super::freshness::Checker;
 use super::turns::Source;
 use crate::context::Context;
-use crate::errands::Ration;
 use crate::limits::PROGRESS_INTERVAL;
 use crate::outlet::Replies;
 use crate::places::PLACE_TAKEN;
+use crate::proxy::Ration;
 use crate::room::Caller;
 use crate::stored::{self, StoredBlock, behind};
 

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_ledger::{NameReader, Names, Wanted};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Height, NameState, Scope, ValidatorId, encode, job_mark};
 
 use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
-use crate::errands;
+use crate::proxy;
 use crate::room::Caller;
 use crate::stored::behind;
 
@@ -54,7 +54,7 @@ pub async fn names(
     let queries = queries.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
     let turn = context.turn(caller, Quota::Other, 1 + queries.len() / RECORDS_PER_TURN).await?;
     let (needed, queries) = (context.fresh_height().await?, Arc::<[_]>::from(queries));
-    let (mut states, mut room, mut long_work) = (Vec::new(), errands::page_bytes(REPLY_NAMES_BYTES), None);
+    let (mut states, mut room, mut long_work) = (Vec::new(), proxy::page_bytes(REPLY_NAMES_BYTES), None);
     let mut held = Vec::new();
     while states.len() < queries.len() && room > 0 {
         let (queries, done) = (queries.clone(), states.len());

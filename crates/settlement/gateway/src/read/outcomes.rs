@@ -6,15 +6,15 @@ use prost::Message;
 use switchyard_api::{Cause, Finding, OutcomesDigest, OutcomesReply, OutcomesRequest, Refusal};
 use switchyard_replica::Search;
 use switchyard_types::limits::ID_LATE_MAX;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Header, Height, Lookup, Scope, SubmissionId};
 use tokio::time::Instant;
 
 use super::freshness::Checker;
 use super::quotas::{Quota, Turn};
 use super::turns::Source;
 use crate::context::Context;
-use crate::errands;
 use crate::limits::LAG_WAIT_MAX;
+use crate::proxy;
 use crate::room::{CallSort, Caller};
 use crate::stored::{self, at_odds, behind};
 
@@ -65,7 +65,7 @@ pub async fn outcomes(
     let fresh = if traces.contains(&Trace::Pending) { context.fresh_height().await.ok() } else { None };
     match fresh {
         Some(fresh) => traces = trace_fully(&turn, queries.clone(), fresh).await?,
-        None => context.require_standing(caller, checker).await?,
+        None => context.require_canonical(caller, checker).await?,
     }
     let each_bytes = if request.with_proofs { PROOF_BYTES } else { FINDING_BYTES };
     let _making = turn.begin_reply(queries.len() * each_bytes).await?;
@@ -109,7 +109,7 @@ pub async fn outcomes(
                 false => (finding.index, finding.outcomes) = block.outcomes(position),
             }
             bytes += finding.encoded_len();
-            if bytes >= errands::page_bytes(REPLY_BYTES_AMPLE) {
+            if bytes >= proxy::page_bytes(REPLY_BYTES_AMPLE) {
                 return Ok(reply);
             }
         }
@@ -135,7 +135,7 @@ async fn digest(
     }));
     let counts = Vec::from_iter(heights.chunk_by(|a, b| a == b).map(<[_]>::len));
     heights.dedup();
-    context.require_standing(caller, checker).await?;
+    context.require_canonical(caller, checker).await?;
     context.catch_up(heights[heights.len() - 1]).await?;
     let (mut digest, mut indexes) = (OutcomesDigest::default(), indexes.into_iter());
     let (mut held, deadline) = (caller.calls_of(CallSort::Outcomes).charge(0), Instant::now() + LAG_WAIT_MAX);

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use switchyard_engine::{Input, ReadQuestion, ReadVerdict};
-use switchyard_types::*;
+use switchyard_types::{Digest, EpochNumber, FreshnessProof, Height, MerkleTree, Nonce, Sibling, encode};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -121,7 +121,7 @@ impl Questions {
     pub fn settle(&mut self, token: u64, verdict: &ReadVerdict, epoch: EpochNumber) {
         let Some(last) = self.open.iter().rposition(|question| question.token == token) else { return };
         let (fresh, proof) = match verdict {
-            ReadVerdict::Stands(proof) => (None, proof),
+            ReadVerdict::Canonical(proof) => (None, proof),
             ReadVerdict::Fresh(height, proof) => (Some(*height), proof),
             ReadVerdict::Behind => {
                 let refuse =

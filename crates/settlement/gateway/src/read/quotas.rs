@@ -6,7 +6,7 @@
 //! 3. They take turns at the threads in the same way.
 //! 4. A fixed number of a connection's reads of each kind wait out a backlog. Only those beyond it are soon answered `busy`.
 //! 5. A long reply is made only once the connection's earlier ones have nearly left, so none is made in vain for want of room.
-//!    The reads of rule 4 wait for that as long as those replies keep leaving, however slow the machine or the line is.
+//!    The reads of rule 4 wait for that as long as those replies keep leaving, however slow the machine or the uplink is.
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use switchyard_api::{Cause, ReceiptReply, ReceiptRequest, Refusal};
 use switchyard_ledger::{NameReader, Wanted};
 use switchyard_replica::Search;
 use switchyard_types::limits::ID_LATE_MAX;
-use switchyard_types::*;
+use switchyard_types::{AccountId, EpochNumber, Height, Lookup, NameState, Scope, SubmissionId};
 
 use super::names::member;
 use super::outcomes::{Trace, trace_fully};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_api::{Cause, Refusal, Span};
-use switchyard_types::*;
+use switchyard_types::{Header, Height};
 use tokio::time::timeout;
 
 use super::turns::Source;
@@ -25,7 +25,7 @@ pub async fn await_first_block(context: &Arc<Context>, span: &Span) -> Result<()
     loop {
         let (has_come, handoffs) = (context.view.height() >= from, context.view.handoffs());
         if let Some(recovery) = handoffs.recoveries().next().filter(|first| first.header.height <= from)
-            && (span.last_block.is_empty() || !stands(context, from, &span.last_block).await?)
+            && (span.last_block.is_empty() || !is_canonical(context, from, &span.last_block).await?)
         {
             let height = recovery.header.height;
             let detail = format!(
@@ -42,7 +42,7 @@ pub async fn await_first_block(context: &Arc<Context>, span: &Span) -> Result<()
 }
 
 /// Whether `hash` is that of block `from`, or of the one before.
-async fn stands(context: &Arc<Context>, from: Height, hash: &[u8]) -> Result<bool, Refusal> {
+async fn is_canonical(context: &Arc<Context>, from: Height, hash: &[u8]) -> Result<bool, Refusal> {
     let read = |height| {
         context.read(Source::Disk, move |context| {
             context.sources.reader.history().header(height).map_err(stored::refusal)

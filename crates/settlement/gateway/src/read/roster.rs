@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_types::*;
+use switchyard_types::{Digest, Height, Registry, Roster, encode};
 
 use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
 use crate::room::Caller;
 
-/// Without a nonce it waits for no proof that the chain stands, since a stalled network's validators must be found too.
+/// Without a nonce it waits for no proof that the chain is canonical, since a stalled network's validators must be found too.
 pub async fn roster(
     context: &Arc<Context>,
     caller: &Caller,

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
 use switchyard_api::*;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Block, BlockRows, Height, InstitutionId, Registry, RowTree, each_concerned, encode,
+};
 use tokio::time::timeout;
 
 use super::cache::Shelf;
@@ -46,14 +48,14 @@ struct Split {
 
 pub async fn rows(asker: &Asker, checker: Checker, request: RowsRequest) -> Result<RowsReply, Refusal> {
     let Asker { context, caller, .. } = asker;
-    let standing = async {
+    let canonical = async {
         if request.nonce.is_empty() {
-            return context.require_standing(caller, checker).await.map(|()| None);
+            return context.require_canonical(caller, checker).await.map(|()| None);
         }
         let request = FreshnessRequest { nonce: request.nonce.clone(), ..FreshnessRequest::default() };
         freshness(context, caller, request).await.map(Some)
     };
-    let (freshness, reply) = tokio::try_join!(standing, page(asker, &request))?;
+    let (freshness, reply) = tokio::try_join!(canonical, page(asker, &request))?;
     Ok(RowsReply { freshness, ..reply })
 }
 
@@ -99,7 +101,7 @@ async fn page(asker: &Asker, request: &RowsRequest) -> Result<RowsReply, Refusal
             .skip(covered.0.saturating_sub(first.0) as usize)
             .for_each(|its| its.header.clear());
     }
-    context.turns.line.admit(held.bytes()).await;
+    context.turns.uplink.admit(held.bytes()).await;
     Ok(reply)
 }
 

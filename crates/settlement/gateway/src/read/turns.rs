@@ -6,17 +6,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
 use switchyard_ledger::{Ledger, ReadError};
+use switchyard_limits::Debt;
 use switchyard_replica::AnyLedger;
 use switchyard_types::Height;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::line::Line;
 use super::quotas::{QUOTAS, Quota};
+use super::uplink::UplinkShare;
 use crate::context::Context;
-use crate::errands::Ration;
 use crate::limits::*;
 use crate::places::{Place, Places};
+use crate::proxy::Ration;
 use crate::room::Caller;
 use crate::stored::behind;
 
@@ -24,10 +25,10 @@ use crate::stored::behind;
 const BURST: Duration = Duration::from_millis(50);
 
 pub struct Turns {
-    pub(super) quotas: [Pace; QUOTAS],
+    pub(super) quotas: [ReadLimiter; QUOTAS],
     /// When a block was last asked for, to close a period.
     pub(super) closed_at: Mutex<Option<Instant>>,
-    pub line: Line,
+    pub uplink: UplinkShare,
     pub(super) followers: Places,
     /// Apart from the streams, since the reader of a stream needs digests to check it.
     pub(super) digests: Places,
@@ -53,9 +54,9 @@ impl Source {
 impl Turns {
     pub fn new() -> Self {
         Self {
-            quotas: Quota::ALL.map(|quota| Pace::new(quota.per_second())),
+            quotas: Quota::ALL.map(|quota| ReadLimiter::new(quota.per_second())),
             closed_at: Mutex::default(),
-            line: Line::new(),
+            uplink: UplinkShare::new(),
             followers: Places::new(FOLLOWERS_MAX),
             digests: Places::new(FOLLOWERS_MAX),
             threads: [LEDGER_READS_MAX, LOOKUP_READS_MAX, FOLLOWER_READS_MAX, DISK_READS_MAX]
@@ -67,16 +68,16 @@ impl Turns {
 
 /// A limit that delays calls before it refuses them: a client that asks in a loop is slowed, where quick
 /// refusals would only make it ask faster.
-pub struct Pace {
+pub struct ReadLimiter {
     interval: Duration,
-    next: Mutex<Instant>,
+    debt: Mutex<Debt<Instant>>,
     open: Semaphore,
 }
 
-impl Pace {
+impl ReadLimiter {
     fn new(per_second: u32) -> Self {
         let interval = Duration::from_secs(1) / per_second;
-        Self { interval, next: Mutex::new(Instant::now()), open: Semaphore::new(READS_OPEN_MAX) }
+        Self { interval, debt: Debt::none(Instant::now()).into(), open: Semaphore::new(READS_OPEN_MAX) }
     }
 
     /// Waits for `weight` turns. The read is open until the result is dropped.
@@ -98,15 +99,14 @@ impl Pace {
 
     /// Makes later calls wait for work that has been done already.
     pub fn charge(&self, weight: usize) {
-        let mut next = self.next.lock();
-        *next = Instant::now().max(*next) + self.interval * weight as u32;
+        self.debt.lock().charge(Instant::now(), self.interval * weight as u32);
     }
 
     fn book(&self, now: Instant, weight: u32, patience: Duration) -> Option<Instant> {
-        let mut next = self.next.lock();
-        let turn = Some(now.max(*next)).filter(|&turn| turn <= now + patience)?;
-        *next = turn + self.interval * weight;
-        Some(turn)
+        let mut debt = self.debt.lock();
+        let wait = Some(debt.owed(now)).filter(|wait| *wait <= patience)?;
+        debt.charge(now, self.interval * weight);
+        Some(now + wait)
     }
 }
 

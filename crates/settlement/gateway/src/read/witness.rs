@@ -9,7 +9,7 @@ use super::quotas::Quota;
 use crate::access::Verdict;
 use crate::private::{AskedFor, Private};
 use crate::service::{Service, caller};
-use crate::{Seat, errands, restricted};
+use crate::{Seat, proxy, restricted};
 
 pub async fn witness(
     service: &Service,
@@ -43,7 +43,7 @@ async fn testimony(
         (Seat::Validator { key, .. }, None) => key,
         (Seat::Validator { .. }, Some(peer)) => {
             require_role()?;
-            return errands::ask(context, peer, &request.get_ref().question).await;
+            return proxy::ask(context, peer, &request.get_ref().question).await;
         }
         (Seat::Observer(pass_on), _) => {
             require_role()?;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use switchyard_api::{Cause, Refusal};
-use switchyard_types::*;
+use switchyard_types::{
+    Batch, BatchStart, Commit, Content, Digest, Execution, Fate, GenerationPlace, Height, Outcome, Step,
+};
 
 use super::pending::PendingBatch;
 use super::ticket::{Ticket, conflict};
@@ -97,11 +99,11 @@ pub(super) fn answer_excluded(
         Fate::HistoryUnknown => refusal(Cause::HistoryUnknown, HISTORY_UNKNOWN),
         Fate::Paused => refusal(
             Cause::Paused,
-            "its currency has been paused since a loss, until the issuer resumes it, or an account is suspended until its member runs `switchyard member resume`. `status` shows who is suspended",
+            "its currency has been paused since a rollback, until the issuer resumes it, or an account is suspended until its member runs `switchyard member resume`. `status` shows who is suspended",
         ),
         Fate::Full => refusal(
             Cause::Full,
-            "there is no room for its id or its name just now, or it waits for an overdue hold's money, or for members to retire again after a loss",
+            "there is no room for its id or its name just now, or it waits for an overdue hold's money, or for members to retire again after a rollback",
         ),
         Fate::Crowded => refusal(Cause::Conflict, "another member's validator is getting a new key"),
         Fate::OutOfNames => {

@@ -64,7 +64,11 @@ async fn serve(
     // Pulses carry the grants while no answer does.
     let has_pulses = has_credit || request.metadata().contains_key(PULSES_HEADER);
     let mut requests = request.into_inner();
-    let stream = if has_credit { context.door.new_stream_with_credit() } else { context.door.new_stream() };
+    let stream = if has_credit {
+        context.admission_queue.new_stream_with_credit()
+    } else {
+        context.admission_queue.new_stream()
+    };
     let (replies, mut received) = mpsc::unbounded_channel();
     let entrance = Entrance::new(&context, &outlet.caller, Some(stream), replies);
     let lender = has_credit.then(|| Lender::new(&context, entrance.visitor, stream));
@@ -141,7 +145,7 @@ impl<'a> Entrance<'a> {
         stream: Option<StreamId>,
         replies: UnboundedSender<Reply>,
     ) -> Self {
-        let visitor = caller.visitor.get_or_init(|| context.door.new_visitor());
+        let visitor = caller.visitor.get_or_init(|| context.admission_queue.new_visitor());
         Self {
             context,
             caller,
@@ -155,10 +159,10 @@ impl<'a> Entrance<'a> {
     }
 
     fn admit(&mut self, submissions: Vec<Bytes>, credit: Option<&mut Credit>) {
-        let (door, now) = (&self.context.door, std::time::Instant::now());
+        let (admission_queue, now) = (&self.context.admission_queue, std::time::Instant::now());
         let bytes = submissions.iter().map(Bytes::len).sum();
-        let mut admission =
-            Some(door.admit(now, self.visitor, self.stream, credit, bytes)).filter(|_| door.room().is_some());
+        let mut admission = Some(admission_queue.admit(now, self.visitor, self.stream, credit, bytes))
+            .filter(|_| admission_queue.room().is_some());
         let mut tickets = Vec::with_capacity(submissions.len());
         for submission in submissions {
             let number = self.next_number;
@@ -176,7 +180,7 @@ impl<'a> Entrance<'a> {
                 }
             }
         }
-        for ticket in door.push(now, self.stream, tickets) {
+        for ticket in admission_queue.push(now, self.stream, tickets) {
             ticket.refuse(self.context.refusal(Cause::Busy, BUSY));
         }
     }

@@ -1,6 +1,6 @@
 //! The threads that check submissions and make batches of them.
 //!
-//! One waits at the door while the others each work on a whole batch. The batches reach the engine in the order in which
+//! One waits on the admission queue while the others each work on a whole batch. The batches reach the engine in the order in which
 //! they were cut, so each stream keeps its order.
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use switchyard_api::{AWAITS_CLOCKS, Cause};
 use switchyard_door::{Cut, Queued, ROOM_POLL_INTERVAL};
 use switchyard_engine::{ClockNeeds, Input};
 use switchyard_parallel::{Turn, Turns};
-use switchyard_types::*;
+use switchyard_types::{Batch, Submission, SubmissionError, Verified};
 
 use super::junk::are_suspect;
 use super::ticket::Ticket;
@@ -29,7 +29,7 @@ const THREADS_MAX: usize = 3;
 pub struct Intake {
     context: Arc<Context>,
     junk: Junk,
-    /// Held by the thread that waits at the door.
+    /// Held by the thread that waits on the admission queue.
     next: Mutex<NextCut>,
     /// What has been cut, and is still being worked on.
     bytes_in_hand: AtomicUsize,
@@ -41,7 +41,7 @@ struct NextCut {
 }
 
 impl Intake {
-    /// Its threads end when the door closes.
+    /// Its threads end when the admission queue closes.
     pub fn start(context: Arc<Context>, junk: Junk) -> io::Result<()> {
         let next = Mutex::new(NextCut { due: Instant::now(), turns: Turns::default() });
         let intake = Arc::new(Self { context, junk, next, bytes_in_hand: AtomicUsize::new(0) });
@@ -64,20 +64,20 @@ impl Intake {
         }
     }
 
-    /// Waits for the next batch's submissions, and tells when they were cut. None once the door is closed.
+    /// Waits for the next batch's submissions, and tells when they were cut. None once the admission queue is closed.
     fn cut(&self) -> Option<(Vec<Vec<Ticket>>, Instant, Turn)> {
         let (context, mut next) = (&*self.context, self.next.lock());
-        while context.door.wait(next.due) {
+        while context.admission_queue.wait(next.due) {
             let now = Instant::now();
             let Cut { runs, first_arrival, overdue } =
-                context.door.cut_after(self.bytes_in_hand.load(SeqCst), now);
+                context.admission_queue.cut_after(self.bytes_in_hand.load(SeqCst), now);
             let (cause, detail) =
-                context.door.room().map_or((Cause::Behind, BEHIND), |_| (Cause::Busy, BUSY));
+                context.admission_queue.room().map_or((Cause::Behind, BEHIND), |_| (Cause::Busy, BUSY));
             overdue.into_iter().for_each(|ticket| ticket.refuse(context.refusal(cause, detail)));
             if let Some(first_arrival) = first_arrival {
                 next.due = now + Duration::from_micros(context.batch_interval_us.load(Relaxed));
                 self.bytes_in_hand.fetch_add(bytes_of(&runs), SeqCst);
-                (context.sources.observe)(Stage::Door, now - first_arrival);
+                (context.sources.observe)(Stage::AdmissionQueue, now - first_arrival);
                 return Some((runs, now, next.turns.take()));
             }
             thread::sleep(ROOM_POLL_INTERVAL);
@@ -175,7 +175,7 @@ impl Intake {
             // In this order, a new word from the engine may count the batch twice for a moment, but cannot miss it.
             let bytes = batch.bytes().len();
             (self.context.sources.engine)(Input::Submit(batch));
-            self.context.door.use_room(bytes);
+            self.context.admission_queue.use_room(bytes);
         }
     }
 }

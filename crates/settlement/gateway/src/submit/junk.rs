@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use switchyard_api::{Cause, Refusal};
-use switchyard_door::{Allowance, Charge};
 use switchyard_ledger::{Ledger, Names, fate_by_name};
-use switchyard_types::*;
+use switchyard_limits::{Allowance, Charge};
+use switchyard_types::{Content, Fate, Height, Submission};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::answers::{answer_excluded, is_generation_over};
@@ -61,7 +61,8 @@ async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedRec
             match fates.as_ref().map(|fates| fates[place]) {
                 Ok(Some((fate, height))) => answer_excluded(&context, &retries, ticket, fate, height),
                 Ok(None) => {
-                    for unplaced in context.door.push(Instant::now(), ticket.stream, vec![ticket]) {
+                    for unplaced in context.admission_queue.push(Instant::now(), ticket.stream, vec![ticket])
+                    {
                         unplaced.refuse(context.refusal(Cause::Busy, BUSY));
                     }
                 }

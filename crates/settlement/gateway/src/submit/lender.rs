@@ -25,7 +25,7 @@ impl<'a> Lender<'a> {
 
     /// Call it after each of the client's messages. True if the new grant should not wait for the next answer.
     pub fn has_news(&mut self) -> bool {
-        self.context.door.grant(self.visitor, self.stream, &mut self.credit, true);
+        self.context.admission_queue.grant(self.visitor, self.stream, &mut self.credit, true);
         if self.credit.is_spent() {
             self.spent_since.get_or_insert_with(Instant::now);
         }
@@ -34,7 +34,7 @@ impl<'a> Lender<'a> {
 
     /// Adds the newest grant to a message, after which the stream `is_owed` further answers or not.
     pub fn stamp(&mut self, message: &mut Answers, is_owed: bool) {
-        self.context.door.grant(self.visitor, self.stream, &mut self.credit, is_owed);
+        self.context.admission_queue.grant(self.visitor, self.stream, &mut self.credit, is_owed);
         (message.credit, message.height) = (self.credit.tell(), self.context.view.height().0);
         if let Some(since) = self.spent_since.take_if(|_| !self.credit.is_spent()) {
             (self.context.sources.observe)(Stage::Credit, since.elapsed());

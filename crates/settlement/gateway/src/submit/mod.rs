@@ -1,6 +1,6 @@
-//! A submission's way: [`call`], the door, [`Intake`], [`Pending`], then [`answer`] or [`Retries`].
+//! A submission's way: [`call`], the admission queue, [`Intake`], [`Pending`], then [`answer`] or [`Retries`].
 //! What no block could include leaves the way at the intake, for [`Junk`]. What came before its turn stays in
-//! [`Waiting`], and then goes back to the door.
+//! [`Waiting`], and then goes back to the admission queue.
 
 mod answers;
 pub mod call;

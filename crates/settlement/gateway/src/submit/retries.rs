@@ -6,10 +6,14 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use switchyard_api::{Cause, Refusal};
-use switchyard_door::{Allowance, Charge, Queued};
+use switchyard_door::Queued;
 use switchyard_ledger::{NameReader, Wanted, fate_by_name};
+use switchyard_limits::{Allowance, Charge};
 use switchyard_replica::{Application, Search};
-use switchyard_types::*;
+use switchyard_types::{
+    Content, Cut, Fate, GenerationPlace, Header, Height, Lookup, Name, NameState, Submission, contents_mark,
+    job_mark, limits,
+};
 
 use super::ticket::{Ticket, conflict};
 use crate::context::Context;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::{Cause, Refusal, Shortener};
-use switchyard_door::{Charge, Queued, StreamId};
+use switchyard_door::{Queued, StreamId};
+use switchyard_limits::Charge;
 use switchyard_types::{Height, Submission};
 use tokio::sync::mpsc::UnboundedSender;
 

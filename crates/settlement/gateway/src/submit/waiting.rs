@@ -1,4 +1,4 @@
-//! Submissions that came before what they depend on. Each goes back to the door once that has been committed, and takes
+//! Submissions that came before what they depend on. Each goes back to the admission queue once that has been committed, and takes
 //! along those that wait only for it. So a pipeline that has lost its order is whole again after one more commit.
 
 use std::collections::VecDeque;
@@ -8,9 +8,9 @@ use std::time::Instant;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
-use switchyard_door::{Allowance, Charge};
 use switchyard_ledger::NameReader;
-use switchyard_types::*;
+use switchyard_limits::{Allowance, Charge};
+use switchyard_types::{After, Content, Cut, Height, Name, Offset, Scope};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -80,9 +80,10 @@ impl Waiting {
         }
     }
 
-    /// Runs on the gateway's thread. All that goes back shares one stream's place at the door, and so this validator's window.
+    /// Runs on the gateway's thread. All that goes back shares one stream's place in the admission queue, and so this validator's window.
     pub async fn run(context: Arc<Context>) {
-        let (Self { arrivals, arrived, .. }, stream) = (&context.waiting, context.door.new_stream());
+        let (Self { arrivals, arrived, .. }, stream) =
+            (&context.waiting, context.admission_queue.new_stream());
         let mut waiters = Vec::<Waiter>::new();
         loop {
             if waiters.is_empty() {
@@ -95,7 +96,7 @@ impl Waiting {
             let true_facts =
                 context.read(Source::Disk, move |context| true_among(context, &awaited, height)).await;
             let ready = take_ready(&mut waiters, true_facts.unwrap_or_default());
-            let unplaced = context.door.push(Instant::now(), stream, ready);
+            let unplaced = context.admission_queue.push(Instant::now(), stream, ready);
             let overdue = waiters.extract_if(.., |waiter| waiter.is_overdue(oldest_batch));
             for ticket in overdue.map(|waiter| waiter.ticket).chain(unplaced) {
                 ticket.refuse(context.refusal(Cause::OutOfOrder, OUT_OF_ORDER));

@@ -148,11 +148,20 @@ impl Chain {
 
     /// A recovery that keeps every block of this chain, and gives up the `superseded` generations of others.
     pub fn recover(&mut self, superseded: &[Generation]) -> Arc<Commit> {
-        let (tip, Anchor { id: proposal, sequence, .. }) = (self.tip(), self.anchor.clone());
-        let base = Frontier { round: Round(0), sequence, proposal, height: tip.height, block: tip.hash() };
-        let mut decision = Decision::on(self.epochs.current(), base);
+        let mut decision = self.draft();
         decision.accepts_loss = !superseded.is_empty();
         decision.undone.generations = superseded.iter().map(Generation::mark).collect();
+        self.carry_out(&decision)
+    }
+
+    /// A decision that builds on the newest block.
+    pub fn draft(&self) -> Decision {
+        let (tip, Anchor { id: proposal, sequence, .. }) = (self.tip(), self.anchor.clone());
+        let base = Frontier { round: Round(0), sequence, proposal, height: tip.height, block: tip.hash() };
+        Decision::on(self.epochs.current(), base)
+    }
+
+    pub fn carry_out(&mut self, decision: &Decision) -> Arc<Commit> {
         let step = self.run(decision.proposal(), Vec::new());
         self.seal(vec![step])
     }

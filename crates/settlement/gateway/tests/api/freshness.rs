@@ -17,7 +17,7 @@ async fn next_question(validator: &mut Validator) -> ReadQuestion {
 }
 
 fn attest(validator: &Validator, question: ReadQuestion) {
-    validator.gateway.read_settled(question.token, ReadVerdict::Stands(unsigned(question.root)));
+    validator.gateway.read_settled(question.token, ReadVerdict::Canonical(unsigned(question.root)));
 }
 
 #[tokio::test]

@@ -1,10 +1,11 @@
-//! What is refused at the door, and that it harms nobody else.
+//! What is refused at admission, and that it harms nobody else.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use switchyard_api::*;
+use switchyard_engine::budget::CLIENT_BYTES_MIN;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 use tonic::body::Body;
@@ -68,16 +69,19 @@ async fn an_oversized_message_ends_only_its_own_call() {
 
 #[tokio::test]
 async fn a_flood_that_is_never_ordered_is_busy_within_the_cap() {
-    let mut validator = Validator::new();
-    let large = vec![validator.chain.pay_all(None, vec![transfer(1, 2, 1); 2_000]); 5];
-    let mut stream = validator.stream().await;
-    let held = usual_clients_bytes() / encode(&large[0]).len();
-    (0..held).for_each(|_| stream.send(&large));
+    for cap in [CLIENT_BYTES_MIN, usual_clients_bytes()] {
+        let mut validator =
+            Validator::start_with(crate::chain::Chain::new(), "127.0.0.1:0", None, cap).unwrap();
+        let large = vec![validator.chain.pay_all(None, vec![transfer(1, 2, 1); 2_000]); 5];
+        let mut stream = validator.stream().await;
+        let held = cap / encode(&large[0]).len();
+        (0..held).for_each(|_| stream.send(&large));
 
-    let answers = stream.answers(held * (large.len() - 1)).await;
+        let answers = stream.answers(held * (large.len() - 1)).await;
 
-    assert!(answers.iter().all(|answer| *answer == Err(Cause::Busy)));
-    assert!((1..=usual_clients_bytes()).contains(&validator.submission_bytes()));
+        assert!(answers.iter().all(|answer| *answer == Err(Cause::Busy)));
+        assert!((1..=cap).contains(&validator.submission_bytes()));
+    }
 }
 
 #[tokio::test]

@@ -73,7 +73,7 @@ async fn the_reads_that_a_connection_may_have_in_flight_wait_for_their_turns() {
     all_are_served(6, 6, AccountsRequest { accounts, without_proofs: true, ..Default::default() }).await;
 }
 
-/// As at a stand-in, which must prove every answer.
+/// As at a failover validator, which must prove every answer.
 #[tokio::test]
 async fn long_replies_wait_for_the_earlier_ones_to_leave() {
     let request = AccountsRequest { accounts: vec![1; READ_PROOFS_MAX], ..Default::default() };

@@ -360,7 +360,7 @@ async fn a_stream_with_credit_waits_for_room_and_gets_more_credit_as_its_submiss
         assert_eq!(stream.replies.message().await.unwrap(), Some(pulse));
     }
 
-    let room = switchyard_engine::Room { bytes: 1 << 20, window_bytes: 1 << 20, line_bytes: usize::MAX };
+    let room = switchyard_engine::Room { bytes: 1 << 20, window_bytes: 1 << 20, uplink_bytes: usize::MAX };
     validator.gateway.set_intake(Ok(room));
     let ours = validator.next_batch().await;
     assert_eq!(ours, batch(&own));
@@ -418,6 +418,13 @@ async fn a_stream_ends_after_its_last_answer() {
 
 #[tokio::test]
 async fn a_backlog_of_full_batches_keeps_its_order_and_loses_only_its_bad_submissions() {
+    send_backlog(false).await;
+    send_backlog(true).await;
+}
+
+async fn send_backlog(has_credit: bool) {
+    // Without credit, what has waited so long for its check is rightly refused.
+    const WAIT_MAX: std::time::Duration = std::time::Duration::from_millis(400);
     let mut validator = Validator::new();
     let payments = Vec::from_iter((0..6_000).map(|_| validator.chain.pay(1, 2, 1)));
     let mut sent = Vec::from_iter(payments.iter().map(encode));
@@ -425,14 +432,18 @@ async fn a_backlog_of_full_batches_keeps_its_order_and_loses_only_its_bad_submis
     let (forged, halves) = ([1_000, 1_900], [2_800, 2_801, 3_700, 3_701]);
     forged.iter().for_each(|place| sent[*place][40] ^= 1);
     halves.iter().step_by(2).for_each(|place| sent[place + 1] = sent[*place].split_off(70));
-    // Without credit, a machine that takes over 400 ms to check them would rightly refuse the rest as busy.
-    let mut stream = validator.stream_with_headers(&[CREDIT_HEADER]).await;
-    let credit = stream.replies.message().await.unwrap().unwrap().credit;
-    assert!(credit >= sent.iter().map(|one| one.len() as u64).sum(), "the credit is {credit}");
+    let mut stream = validator.stream_with_headers(if has_credit { &[CREDIT_HEADER] } else { &[] }).await;
+    if has_credit {
+        let credit = stream.replies.message().await.unwrap().unwrap().credit;
+        assert!(credit >= sent.iter().map(|one| one.len() as u64).sum(), "the credit is {credit}");
+    }
+    let (began, mut last) = (std::time::Instant::now(), None);
     sent.chunks(1_500).for_each(|part| stream.send_bytes(part.to_vec()));
-    let mut last = None;
-    for (place, answer) in validator.run(stream.answers(sent.len())).await.into_iter().enumerate() {
+    let answers = validator.run(stream.answers(sent.len())).await;
+    let may_be_busy = !has_credit && began.elapsed() > WAIT_MAX;
+    for (place, answer) in answers.into_iter().enumerate() {
         match answer {
+            Err(Cause::Busy) if may_be_busy => {}
             Ok(Inclusion { height, position, entry, .. }) => {
                 assert_eq!(encode(&entry.submission), sent[place]);
                 assert!(!forged.contains(&place) && last.replace((height, position)) < last);

@@ -32,12 +32,12 @@ pub struct Validator {
     pub gateway: Arc<Gateway>,
     pub address: SocketAddr,
     pub inputs: mpsc::UnboundedReceiver<Input>,
-    pub errands: mpsc::UnboundedReceiver<(ValidatorId, Message)>,
+    pub proxied: mpsc::UnboundedReceiver<(ValidatorId, Message)>,
     is_unconfirmed: Arc<AtomicBool>,
 }
 
 pub const CONNECTIONS_BYTES: usize = 12 << 20;
-pub const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20, line_bytes: usize::MAX };
+pub const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20, uplink_bytes: usize::MAX };
 
 /// The gateway leaves it to the engine to check signatures.
 pub fn unsigned(root: Digest) -> Arc<FreshnessProof> {
@@ -54,7 +54,7 @@ impl Validator {
         Self::start("127.0.0.1:0", None).unwrap()
     }
 
-    /// Nobody but the test answers its questions on whether its chain stands.
+    /// Nobody but the test answers its questions on whether its chain is canonical.
     pub fn unconfirmed() -> Self {
         let validator = Self::new();
         validator.is_unconfirmed.store(true, Relaxed);
@@ -70,19 +70,28 @@ impl Validator {
         address: &str,
         tls: Option<watch::Receiver<Tls>>,
     ) -> Result<Self, StartError> {
+        Self::start_with(chain, address, tls, usual_clients_bytes())
+    }
+
+    pub fn start_with(
+        chain: Chain,
+        address: &str,
+        tls: Option<watch::Receiver<Tls>>,
+        clients_bytes: usize,
+    ) -> Result<Self, StartError> {
         let listener = TcpListener::bind(address).unwrap();
         let (address, (engine, inputs)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
         let config = Config {
             me: ValidatorId(0),
             tls,
             buffer_cap_bytes: 1 << 28,
-            clients_bytes: usual_clients_bytes(),
+            clients_bytes,
             connections_bytes: CONNECTIONS_BYTES,
             sockets_max: usize::MAX,
         };
         let is_unconfirmed = Arc::new(AtomicBool::new(false));
-        let (unconfirmed, (standing, mut questions)) = (is_unconfirmed.clone(), mpsc::unbounded_channel());
-        let (links, errands) = mpsc::unbounded_channel();
+        let (unconfirmed, (canonical, mut questions)) = (is_unconfirmed.clone(), mpsc::unbounded_channel());
+        let (links, proxied) = mpsc::unbounded_channel();
         let sources = Sources {
             genesis: chain.genesis.clone(),
             seat: Seat::Validator {
@@ -95,7 +104,7 @@ impl Validator {
                 .into(),
             engine: Box::new(move |input| match input {
                 Input::Read(question) if !question.wants_latest && !unconfirmed.load(Relaxed) => {
-                    _ = standing.send(question)
+                    _ = canonical.send(question)
                 }
                 input => drop(engine.send(input)),
             }),
@@ -108,11 +117,11 @@ impl Validator {
         let running = Arc::downgrade(&gateway);
         std::thread::spawn(move || {
             while let Some((question, gateway)) = questions.blocking_recv().zip(running.upgrade()) {
-                gateway.read_settled(question.token, ReadVerdict::Stands(unsigned(question.root)));
+                gateway.read_settled(question.token, ReadVerdict::Canonical(unsigned(question.root)));
             }
         });
         gateway.set_intake(Ok(ROOM));
-        Ok(Self { chain, gateway, address, inputs, errands, is_unconfirmed })
+        Ok(Self { chain, gateway, address, inputs, proxied, is_unconfirmed })
     }
 
     /// The term of the buffer cap for clients' submissions.

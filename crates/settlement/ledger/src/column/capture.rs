@@ -1,6 +1,6 @@
 //! Takes a column's pages back to one block, however many blocks later they are copied.
 
-use switchyard_types::*;
+use switchyard_types::Siblings;
 
 use super::{Column, Level, Undo, Undos, put_back};
 

@@ -2,7 +2,7 @@
 
 use switchyard_crypto::prefetch;
 use switchyard_parallel as parallel;
-use switchyard_types::*;
+use switchyard_types::Digest;
 
 use super::tree::{Copies, SharedTree};
 use super::{Column, Undo};

@@ -15,7 +15,7 @@ use std::sync::OnceLock;
 use bytes::BytesMut;
 pub use capture::Capture;
 pub use closing::{Changes, sorted_by_key};
-use switchyard_types::*;
+use switchyard_types::{Digest, Siblings, Table};
 
 use self::tree::{Level, OldNodes, SharedTree, node_key, put_back};
 use crate::pages::{PAGE_DEPTH, PAGE_LEAVES, Page};

@@ -6,7 +6,7 @@
 use std::sync::Mutex;
 
 use switchyard_crypto::hash_each;
-use switchyard_types::*;
+use switchyard_types::{Digest, LeafProof, STATE_LEAF, STATE_NODE, Siblings};
 
 use super::tree::Tree;
 use super::{Column, Undos};

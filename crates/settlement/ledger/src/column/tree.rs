@@ -5,7 +5,7 @@ use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use switchyard_crypto::hash_each;
 use switchyard_parallel as parallel;
-use switchyard_types::*;
+use switchyard_types::{Digest, STATE_NODE, Table};
 
 use crate::pages::{Family, PAGE_DEPTH, PAGE_LEAVES, Subtree, rehash_within};
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use bytes::BytesMut;
 use switchyard_application::Restore;
 use switchyard_parallel as parallel;
-use switchyard_types::*;
+use switchyard_types::{Digest, Genesis, Table, Tip};
 
 use super::{COLUMNS, Cells, PerColumn, Piece, cells_in, shape_of};
 use crate::accounts::Words;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
 use switchyard_application::Lend;
-use switchyard_types::*;
+use switchyard_types::{Height, Table, encode};
 
 use super::{COLUMNS, Cells, PerColumn, Piece, cells_in, shape_of};
 use crate::Ledger;

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use switchyard_types::limits::{CURRENCIES_MAX, END_REMEMBERED};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Deal, DealId, DealState, Digest, FormatVersion, HoldKind, HoldRecord, Line, Operation,
+    Outcome, Timestamp, Transfer, ValidatorId, share_id,
+};
 
 use super::table::Found;
 use crate::lines::{Occasion, Verdict, require};
@@ -97,9 +100,9 @@ impl State {
         let &Transfer { from: account, amount, .. } = transfer;
         let found = self.open_deal(id, deal, occasion.stamp.time)?;
         require(self.holds.find(&share_id(*id, account)).is_none(), Outcome::AlreadyJoined)?;
-        // A loss may have undone the deal's cancellation, and its debts may have been settled in another way.
-        let last_loss = self.governance.epoch.last_loss();
-        require(found.is_none_or(|found| Some(found.record.placed) > last_loss), Outcome::Lapsed)?;
+        // A rollback may have undone the deal's cancellation, and its debts may have been settled in another way.
+        let last_rollback = self.governance.epoch.last_rollback();
+        require(found.is_none_or(|found| Some(found.record.placed) > last_rollback), Outcome::Lapsed)?;
         self.check_deal(deal)?;
         self.check_funds(transfer)?;
         if let Some(found) = found

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use switchyard_types::limits::*;
-use switchyard_types::*;
+use switchyard_types::limits::{BLOCK_TRANSFERS_MAX, END_REMEMBERED, PROPOSAL_EXPIRIES_MAX};
+use switchyard_types::{
+    AccountId, Content, DealState, FormatVersion, HoldKind, HoldLabels, HoldRecord, HoldState, LineRef,
+    Operation, Release, Timestamp, Transfer, share_id,
+};
 
 use super::table::Found;
 use crate::lines::Occasion;
@@ -47,11 +50,11 @@ impl State {
         let found = self.holds.overdue(now, expiries_allowed(since, now));
         let release = |found @ &Found { record: HoldRecord { id, kind, .. }, .. }: &Found| match kind {
             HoldKind::Hold { payer, payee, amount, .. } => {
-                Some(Release { payer, payee, amount, hold: id, labels: self.holds.labels(found) })
+                Some(Release { payer, payee, amount, hold: id, labels: self.holds.labels(found), salt: None })
             }
             HoldKind::Share { account, amount } => {
                 let (hold, labels) = (share_id(id, account), HoldLabels::BLANK);
-                Some(Release { payer: account, payee: account, amount, hold, labels })
+                Some(Release { payer: account, payee: account, amount, hold, labels, salt: None })
             }
             HoldKind::Deal { .. } => None,
         };

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use switchyard_types::*;
+use switchyard_types::{AccountId, Committee, HoldRoom, ValidatorId};
 
 use crate::shares::{Allowance, Capacity, Tally};
 use crate::state::State;

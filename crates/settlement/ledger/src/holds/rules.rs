@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use switchyard_crypto::HashDomain;
 use switchyard_types::limits::HOLD_LIFE_MAX;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Digest, FormatVersion, Height, HoldId, HoldKind, HoldLabels, HoldRecord, HoldState,
+    HolderCell, LabelTail, Line, Operation, Outcome, Timestamp, Transfer, ValidatorId,
+};
 
 use super::table::Found;
 use crate::lines::{Occasion, Verdict, require};

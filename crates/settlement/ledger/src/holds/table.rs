@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use switchyard_crypto::prefetch;
-use switchyard_types::*;
+use switchyard_types::{Digest, HoldLabels, HoldRecord, LabelTail, Table, Timestamp};
 
 use super::Departures;
 use super::queue::{Queue, cells_of};
@@ -294,6 +294,7 @@ impl Holds {
 mod tests {
     use rand::seq::IndexedRandom;
     use rand::{RngExt, SeedableRng};
+    use switchyard_types::{DealState, Height, HoldKind, HoldRoom, ValidatorId};
 
     use super::*;
     use crate::column::Column;

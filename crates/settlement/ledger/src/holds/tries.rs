@@ -4,7 +4,7 @@
 //! outlives the window of every earlier id. Only submissions of one line count, so none leaves more than one such memo.
 
 use switchyard_types::limits::ID_EARLY_MAX;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Action, Content, Digest, Fate, Operation, Outcome, Timestamp};
 
 use crate::memo::{ID_MEMO_BYTES, try_key};
 use crate::register::{KEY_BYTES, Key, Stamp};

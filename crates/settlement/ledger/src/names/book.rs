@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 pub use switchyard_application::Unreadable;
-use switchyard_types::*;
+use switchyard_types::{Digest, OldPart, encode};
 
 use super::{BookRecord, Fetched, NamePage, Shelved, end_key, rival_key};
 use crate::register::Key;

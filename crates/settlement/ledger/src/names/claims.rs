@@ -2,7 +2,10 @@
 //!
 //! A list reads its name once it has claimed. So of a list and a payment without claims, one always sees the other.
 
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, ClaimStanding, Content, Cut, Fate, Height, Name, Offset, Scope, claim_label, claim_standing,
+    job_mark, sort_for_claims,
+};
 
 use super::BookRecord;
 use super::keys::name_key;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Action, Batch, Cut, ImportStep, Name, Note, Offset, job_mark};
 
 use super::claims::claim_keys;
 use super::issues::{issue_stems, unnoted_keys};

@@ -3,7 +3,10 @@
 //! The keys of the [notes](Note::Issue) of such uses follow from a submission alone, so they can be fetched without any state.
 //! So do those of the founding issuers' names, which stand in for the notes that version 3 did not take.
 
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Content, Fate, Line, LineRef, Name, Note, Outcome, Scope, Transfer, job_mark,
+    stems_of_tries,
+};
 
 use super::keys::name_key;
 use super::{BookRecord, CutRecord};

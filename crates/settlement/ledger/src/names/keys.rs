@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use switchyard_crypto::HashDomain;
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
-use switchyard_types::*;
+use switchyard_types::{Digest, Note, Scope};
 
 use crate::memo::prefix;
 use crate::register::Key;

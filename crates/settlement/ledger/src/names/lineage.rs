@@ -9,7 +9,10 @@
 
 use std::collections::BTreeSet;
 
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Content, FORMER_ISSUERS_MAX, Fate, Height, IssuerLineage, Note, Outcome, Scope,
+    labels_of_tries,
+};
 
 use super::keys::{name_key, note_key};
 use super::{BookRecord, CutRecord};

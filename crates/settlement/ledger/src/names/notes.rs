@@ -1,6 +1,6 @@
 //! Writing and finding the ledger's own [notes](Note).
 
-use switchyard_types::*;
+use switchyard_types::{Action, Content, IncludedCut, LineResults, Note, Outcome, Scope, SubmissionId};
 
 use super::keys::note_key;
 use super::{BookRecord, CutRecord};

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{MemberOrder, Outcome, PublicKey, ValidatorId};
 
 use super::NameLimits;
 

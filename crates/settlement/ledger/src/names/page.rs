@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
-use switchyard_types::*;
+use switchyard_types::{Digest, encode};
 
 use super::BookRecord;
 use crate::register::{KEY_BYTES, Key};

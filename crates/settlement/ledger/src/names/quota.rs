@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Digest, Timestamp, ValidatorId};
 
 use crate::accounts::Words;
 use crate::column::Undo;

@@ -1,7 +1,10 @@
 //! What the book says of a name. Admission and clients' reads use the same code, on different views of the book.
 
 use borsh::BorshDeserialize;
-use switchyard_types::*;
+use switchyard_types::{
+    ClosedName, Content, Cut, Digest, Fate, FirstUse, IncludedCut, JobProgress, Name, NameState, Offset,
+    OldPart, Scope, contents_mark, job_mark,
+};
 
 use super::keys::*;
 use super::{BookRecord, CutRecord, Unreadable};

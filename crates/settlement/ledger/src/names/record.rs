@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{FirstResult, FirstUse, Height, IncludedCut, NewerFormat, OldPart, Timestamp};
 
 use crate::register::Stamp;
 

@@ -1,8 +1,8 @@
 //! From version 4 on, a retry cannot begin before its first try, nor after one that has wholly settled.
 //!
-//! Our clients check that line by line. Without this, a program that signs its own bytes could pay twice after a loss.
+//! Our clients check that line by line. Without this, a program that signs its own bytes could pay twice after a rollback.
 
-use switchyard_types::*;
+use switchyard_types::{Content, Cut, Fate, Name, Outcome, retried_label};
 
 use super::keys::name_key;
 use super::{BookRecord, CutRecord};

@@ -3,7 +3,10 @@
 use foldhash::HashMap;
 use std::borrow::Cow;
 
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Content, Cut, Fate, FormatVersion, IncludedCut, LineResults, MemberOrder, Name,
+    Offset, Outcome, RegistryOrder, Scope, Timestamp, ValidatorId, job_mark,
+};
 
 use super::keys::{anchor, cut_key};
 use super::quota::day_of;

@@ -208,8 +208,8 @@ impl Chain {
         self.now + Duration::from_secs(seconds)
     }
 
-    /// Gives up all that is not committed, and executes the decision to accept that loss.
-    pub fn execute_loss(&mut self, next_account: u32) -> Step {
+    /// Gives up all that is not committed, and executes the decision to accept that rollback.
+    pub fn execute_rollback(&mut self, next_account: u32) -> Step {
         self.execute_undoing(Undone { next_account, ..Undone::default() })
     }
 
@@ -225,7 +225,7 @@ impl Chain {
 
     /// Every member then resumes.
     pub fn accept_loss(&mut self, next_account: u32) {
-        self.execute_loss(next_account);
+        self.execute_rollback(next_account);
         self.commit(1);
         self.resume_members();
     }

@@ -1,4 +1,4 @@
-//! Currencies, their issuers, and what a loss does to them.
+//! Currencies, their issuers, and what a rollback does to them.
 
 use switchyard_types::Outcome::*;
 use switchyard_types::*;
@@ -56,7 +56,7 @@ fn a_motion_names_a_currency_once_and_can_replace_its_issuer() {
 }
 
 #[test]
-fn money_whose_redemption_a_loss_undid_waits_for_the_issuer() {
+fn money_whose_redemption_a_rollback_undid_waits_for_the_issuer() {
     let mut chain = Chain::of(genesis_with_currencies(8));
     let redeem = chain.lines(&[Line::new(Operation::Redeem, transfer(0, 0, 500))]);
     assert!(redeem.content.check_limits().is_err(), "it needs a name");
@@ -91,7 +91,7 @@ fn a_pause_uses_up_no_name() {
 }
 
 #[test]
-fn a_loss_pauses_no_currency_that_nobody_could_resume_and_retires_a_whole_bulk_of_numbers() {
+fn a_rollback_pauses_no_currency_that_nobody_could_resume_and_retires_a_whole_bulk_of_numbers() {
     let mut chain = Chain::new(4);
     let bulk =
         MemberOrder::OpenAccounts { key: key(1), currency: CurrencyId(0), count: limits::OPENED_AT_ONCE_MAX };
@@ -104,7 +104,7 @@ fn a_loss_pauses_no_currency_that_nobody_could_resume_and_retires_a_whole_bulk_o
     assert_eq!((chain.account(next - 1), chain.obey(1, bulk)), (Account::RETIRED, Opened(AccountId(next))));
 }
 
-/// Without a name, a rerun after a loss could not tell whether the loss had kept it.
+/// Without a name, a rerun after a rollback could not tell whether the rollback had kept it.
 #[test]
 fn issuing_and_redeeming_need_a_name() {
     let mut chain = Chain::of(genesis_with_currencies(8));

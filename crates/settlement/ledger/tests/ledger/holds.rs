@@ -79,6 +79,28 @@ fn an_empty_proposal_frees_a_hold_just_after_its_deadline() {
     assert_eq!([accept(id, 100), reject(id)].map(|line| chain.run(line)), [DeadlinePassed; 2]);
 }
 
+/// Otherwise whoever knows a hold's id could test guesses of its line against the block's root.
+#[test]
+fn the_salt_of_each_release_rests_on_the_ids_of_unrelated_submissions() {
+    let releases_after = |random: u8| {
+        let mut chain = Chain::new(4);
+        let mut unrelated = chain.pay(0, 3, 5);
+        unrelated.content.id = SubmissionId::new(chain.now, &[random; 10]);
+        chain.settle(&[unrelated]);
+        let holds = chain.lines(&vec![hold(1, 2, 100, chain.in_seconds(10)); 2]);
+        chain.settle(&[holds]);
+        chain.wait(Duration::from_secs(11));
+        chain.settle(&[]).releases.clone()
+    };
+    let [first, second] = [7, 8].map(releases_after);
+    let unsalted =
+        |releases: &[Release]| Vec::from_iter(releases.iter().map(|its| Release { salt: None, ..*its }));
+    assert_eq!(unsalted(&first), unsalted(&second));
+    let salts =
+        std::collections::BTreeSet::from_iter(first.iter().chain(&second).map(|its| its.salt.unwrap()));
+    assert_eq!(salts.len(), 4);
+}
+
 /// So a payer may give up only on a certified later block.
 #[test]
 fn a_deadline_bounds_the_date_of_a_block_and_not_when_it_is_final() {
@@ -130,7 +152,7 @@ fn a_freeze_stops_a_thiefs_accept_but_neither_a_reject_nor_an_expiry() {
 }
 
 #[test]
-fn a_hold_whose_accept_a_loss_undid_is_listed_as_open_and_then_expires() {
+fn a_hold_whose_accept_a_rollback_undid_is_listed_as_open_and_then_expires() {
     let mut chain = Chain::new(4);
     let id = place(&mut chain, Some("invoice"));
     let lost = [chain.lines(&[accept(id, 100)])];

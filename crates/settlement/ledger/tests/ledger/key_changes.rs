@@ -114,7 +114,7 @@ fn no_account_gets_a_key_whose_fence_nobody_could_raise_meanwhile() {
 }
 
 #[test]
-fn a_key_that_a_loss_brings_back_revives_nothing_and_can_be_replaced_again() {
+fn a_key_that_a_rollback_brings_back_revives_nothing_and_can_be_replaced_again() {
     let mut chain = Chain::new(20);
     raise(&mut chain, 1);
     let in_flight = chain.pay(1, 2, 5);

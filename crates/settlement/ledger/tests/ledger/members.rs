@@ -88,7 +88,7 @@ fn the_proposal_of_a_decision_makes_one_block_and_ends_the_epoch() {
 }
 
 #[test]
-fn an_accepted_loss_retires_account_numbers_but_not_one_of_an_older_release() {
+fn an_accepted_rollback_retires_account_numbers_but_not_one_of_an_older_release() {
     let mut chain = Chain::new(4);
     let Tip { header, anchor } = chain.tip();
     let (sequence, height, block) = (anchor.sequence, header.height, header.hash());

@@ -200,7 +200,7 @@ fn from_version_5_on_a_pilot_hands_a_seat_over_but_neither_admits_nor_retires() 
 fn the_accounts_of_a_suspended_leaver_wait_until_their_keeper_resumes_anew() {
     for successor in [Some(0), None] {
         let mut chain = Chain::new(4);
-        chain.execute_loss(0);
+        chain.execute_rollback(0);
         chain.commit(1);
         assert_eq!([0, 1, 2].map(|member| chain.obey(member, MemberOrder::RESUME)), [Settled; 3]);
         carry(&mut chain, |chain| retire(chain, 3, successor));
@@ -215,11 +215,11 @@ fn the_accounts_of_a_suspended_leaver_wait_until_their_keeper_resumes_anew() {
     }
 }
 
-/// They need not know of the motions that the loss has undone.
+/// They need not know of the motions that the rollback has undone.
 #[test]
-fn members_that_are_admitted_after_a_loss_do_not_count_towards_the_quorum_that_frees_issuers() {
+fn members_that_are_admitted_after_a_rollback_do_not_count_towards_the_quorum_that_frees_issuers() {
     let mut chain = Chain::of(genesis_with_currencies(8));
-    chain.execute_loss(0);
+    chain.execute_rollback(0);
     chain.commit(1);
     carry(&mut chain, |chain| admit(chain, 4, "elm"));
     carry(&mut chain, |chain| admit(chain, 5, "fir"));
@@ -250,7 +250,7 @@ fn members_never_change_together_with_a_switch_out_of_raft() {
 }
 
 #[test]
-fn a_loss_retires_the_numbers_that_lost_blocks_gave_out() {
+fn a_rollback_retires_the_numbers_that_lost_blocks_gave_out() {
     let mut chain = Chain::new(4);
     assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), Settled);
     chain.execute_undoing(Undone { next_member: 6, ..Undone::default() });
@@ -408,7 +408,7 @@ fn the_ledger_and_a_read_of_an_old_height_keep_an_order_although_the_account_has
 }
 
 #[test]
-fn a_later_loss_leaves_a_leaver_its_seat_unless_it_names_it_too() {
+fn a_later_rollback_leaves_a_leaver_its_seat_unless_it_names_it_too() {
     let mut chain = Chain::new(4);
     for leavers in [&[3, 2][..], &[2]] {
         let leavers =
@@ -422,7 +422,7 @@ fn a_later_loss_leaves_a_leaver_its_seat_unless_it_names_it_too() {
 }
 
 #[test]
-fn a_leaver_has_no_say_between_a_loss_and_its_new_retirement() {
+fn a_leaver_has_no_say_between_a_rollback_and_its_new_retirement() {
     let mut chain = Chain::new(4);
     let leavers = [3, 2].map(|its| Leaver { member: ValidatorId(its), successor: None }).into();
     let salvage = Salvage { leavers, ..Salvage::default() };

@@ -1,4 +1,4 @@
-//! The overseer, its restrictions, and the wait for it after a loss.
+//! The overseer, its restrictions, and the wait for it after a rollback.
 
 use switchyard_ledger::EPOCH_SPAN_MIN;
 use switchyard_types::Outcome::*;
@@ -173,7 +173,7 @@ fn a_retired_overseers_restrictions_stay_and_its_successor_is_no_overseer() {
     assert_eq!(
         [pays(&mut chain, 1, 0), pays(&mut chain, 0, 1)],
         [Frozen, Settled],
-        "no loss waits for a leaver"
+        "no rollback waits for a leaver"
     );
     assert_eq!((appoint(&mut chain, Some(2)), chain.obey(2, lift.into())), (Settled, Settled));
     assert_eq!(pays(&mut chain, 1, 0), Settled);
@@ -211,7 +211,7 @@ fn a_full_list_of_accounts_fits_a_snapshot_and_leaves_room_for_members() {
 }
 
 #[test]
-fn after_a_loss_nothing_settles_until_the_overseer_has_repeated_its_restriction_and_resumed() {
+fn after_a_rollback_nothing_settles_until_the_overseer_has_repeated_its_restriction_and_resumed() {
     let mut chain = overseen(genesis(8));
     lose(&mut chain, Undone::default());
     assert_eq!([0, 1, 2].map(|member| resume(&mut chain, member)), [Settled; 3]);
@@ -240,7 +240,7 @@ fn a_motion_hands_the_wait_for_an_absent_overseer_on_or_ends_it() {
 }
 
 #[test]
-fn a_loss_back_to_version_4_waits_for_the_overseer_that_its_decision_names() {
+fn a_rollback_back_to_version_4_waits_for_the_overseer_that_its_decision_names() {
     let mut chain = Chain::of(Genesis { version: 4, ..genesis(8) });
     let orders = vec![(ValidatorId(0), StandingOrder::Oversee { overseer: Some(ValidatorId(OVERSEER)) })];
     let salvage = Salvage { orders, ..Salvage::default() };

@@ -1,4 +1,4 @@
-//! Seeded runs with rival proposals, commits, reads, losses and restarts from snapshots, checked against the model.
+//! Seeded runs with rival proposals, commits, reads, rollbacks and restarts from snapshots, checked against the model.
 //! `LEDGER_SEEDS=0..1000` picks other seeds.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -128,8 +128,9 @@ impl Run {
     }
 
     fn accept_loss(&mut self) {
-        let step =
-            self.chain.execute_loss(self.chain.ledger.accounts() + self.workload.random.random_range(0..3));
+        let step = self
+            .chain
+            .execute_rollback(self.chain.ledger.accounts() + self.workload.random.random_range(0..3));
         self.lagging.decide(&step);
         self.models.truncate(1);
         let mut model = self.models[0].clone();
@@ -201,8 +202,11 @@ impl Run {
         blocks.iter().for_each(|block| replay.follow(&mut followed, block));
         replay.finish(&mut followed, |_| Ok::<_, ()>(before.fences.clone())).unwrap();
         for (id, state) in followed {
-            let retired =
-                step.proposal.loss().filter(|loss| id.0 < loss.next_account).map(|_| Account::RETIRED);
+            let retired = step
+                .proposal
+                .rollback()
+                .filter(|rollback| id.0 < rollback.next_account)
+                .map(|_| Account::RETIRED);
             assert_eq!(state.or(retired).as_ref(), model.bank.accounts.get(id.0 as usize));
         }
         self.past.push_back((last.header.clone(), model.bank.clone()));

@@ -1,4 +1,4 @@
-//! What waits for the members after a loss of version 5.
+//! What waits for the members after a rollback of version 5.
 
 use switchyard_ledger::EPOCH_SPAN_MIN;
 use switchyard_types::Outcome::*;
@@ -87,7 +87,7 @@ fn a_suspended_accounts_key_can_neither_claim_a_name_nor_spend_one_on_an_order()
 }
 
 #[test]
-fn an_order_to_resume_does_not_outlast_the_next_loss() {
+fn an_order_to_resume_does_not_outlast_the_next_rollback() {
     let mut chain = Chain::new(4);
     lose(&mut chain, Undone::default());
     let order = chain.order(1, MemberOrder::RESUME);
@@ -96,7 +96,7 @@ fn an_order_to_resume_does_not_outlast_the_next_loss() {
     assert_eq!((chain.fate(&order), suspended(&chain)), (Fate::OtherGeneration, vec![0, 1, 2, 3]));
 }
 
-fn after_a_loss_in_version_4() -> Chain {
+fn after_a_rollback_in_version_4() -> Chain {
     let mut chain = Chain::of(Genesis { version: 4, ..genesis(4) });
     lose(&mut chain, Undone::default());
     assert_eq!((resume(&mut chain, 0), chain.run(transfer(1, 0, 5).into())), (UnknownAccount, Settled));
@@ -118,8 +118,8 @@ fn next_version(chain: &Chain) -> FormatVersion {
 }
 
 #[test]
-fn the_activation_suspends_nobody_for_an_earlier_loss_and_a_new_loss_everybody() {
-    let mut chain = after_a_loss_in_version_4();
+fn the_activation_suspends_nobody_for_an_earlier_rollback_and_a_new_rollback_everybody() {
+    let mut chain = after_a_rollback_in_version_4();
     make_activation_due(&mut chain);
     chain.wait(EPOCH_SPAN_MIN);
     chain.settle(&[]);
@@ -130,8 +130,8 @@ fn the_activation_suspends_nobody_for_an_earlier_loss_and_a_new_loss_everybody()
 }
 
 #[test]
-fn a_loss_of_version_5_suspends_everybody_in_a_backup_of_version_4() {
-    let mut chain = after_a_loss_in_version_4();
+fn a_rollback_of_version_5_suspends_everybody_in_a_backup_of_version_4() {
+    let mut chain = after_a_rollback_in_version_4();
     lose(&mut chain, Undone { version: Some(FormatVersion::V5), ..Undone::default() });
     restart(&mut chain);
     assert_eq!((chain.run(transfer(1, 0, 5).into()), suspended(&chain)), (Paused, vec![0, 1, 2, 3]));
@@ -139,8 +139,8 @@ fn a_loss_of_version_5_suspends_everybody_in_a_backup_of_version_4() {
 
 /// Release 0.8.0 makes that block too.
 #[test]
-fn a_loss_of_version_4_suspends_nobody_although_its_block_activates_version_5() {
-    let mut chain = after_a_loss_in_version_4();
+fn a_rollback_of_version_4_suspends_nobody_although_its_block_activates_version_5() {
+    let mut chain = after_a_rollback_in_version_4();
     make_activation_due(&mut chain);
     lose(&mut chain, Undone::default());
     assert_eq!((next_version(&chain), suspended(&chain)), (FormatVersion::V5, vec![]));
@@ -163,7 +163,7 @@ fn an_issuer_waits_for_a_quorum_so_its_own_member_cannot_bring_it_back() {
 }
 
 #[test]
-fn a_loss_takes_the_currency_from_a_replaced_issuer_and_remembers_its_names() {
+fn a_rollback_takes_the_currency_from_a_replaced_issuer_and_remembers_its_names() {
     let mut chain = Chain::of(genesis_with_currencies(8));
     let first = issue(&mut chain, "monday", 0);
     assert_eq!(chain.outcome(&first), Settled);

@@ -370,7 +370,7 @@ fn a_payment_waits_for_a_release_that_stands_in_a_backlog() {
 #[test]
 fn the_header_that_ends_an_old_version_is_stored_whole_if_it_keeps_a_post() {
     let mut chain = Chain::new(4);
-    chain.execute_loss(0);
+    chain.execute_rollback(0);
     chain.commit(1);
     let header =
         Header { generation: None, extensions: Extensions::default(), ..chain.ledger.certified().clone() };

@@ -96,7 +96,7 @@ fn a_cancelled_activation_does_not_come() {
 }
 
 #[test]
-fn a_loss_keeps_the_version_of_the_lost_blocks_and_never_lowers_it() {
+fn a_rollback_keeps_the_version_of_the_lost_blocks_and_never_lowers_it() {
     let mut chain = aged_chain();
     for version in [Some(NEXT), Some(FormatVersion::V2), None] {
         chain.execute_undoing(Undone { version, ..Undone::default() });

@@ -93,7 +93,7 @@ impl Workload {
         (Proposal::under(self.rules, content), batches)
     }
 
-    /// Makes it a decision to recover. A memo that is longer than a digest accepts a loss.
+    /// Makes it a decision to recover. A memo that is longer than a digest accepts a rollback.
     fn decide(&mut self, content: &mut ProposalContent) {
         let is_ranked = self.rules == Rules::Revised;
         content.time = self.pick(&[self.now, Timestamp(self.now.0 - 100 * SECOND), Timestamp(0)]);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use switchyard_store::{Disk, History, ReadError, StoreError};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Height, NetworkId};
 
 use self::span::{BLOCKS_MAX, MARK_BYTES, Mark, Span};
 use self::touched::touched;

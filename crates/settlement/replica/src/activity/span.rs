@@ -1,6 +1,6 @@
 //! One file of the index: for a stretch of blocks, which of them touch which account.
 
-use switchyard_types::*;
+use switchyard_types::{AccountId, Height};
 
 const SUFFIX: &str = ".activity";
 pub(super) const MARK_BYTES: usize = 6;

@@ -1,6 +1,6 @@
 //! Which accounts a block concerns.
 
-use switchyard_types::*;
+use switchyard_types::{AccountId, Action, Execution, Header, MemberOrder, Outcome, Step};
 
 use super::{ANY_ACCOUNT, Activity};
 

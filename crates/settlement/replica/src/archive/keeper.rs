@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use switchyard_ledger::{NamePage, Shelf, Unreadable};
 use switchyard_store::{Disks, StoreError};
-use switchyard_types::*;
+use switchyard_types::NetworkId;
 
 use super::run::{Run, RunWriter, entry};
 use super::{Archive, Index, PAGE_SLOT_BYTES, PAGES_FILE, digest_in};

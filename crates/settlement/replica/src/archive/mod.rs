@@ -23,7 +23,7 @@ use switchyard_crypto::HashDomain;
 use switchyard_ledger::{BookRecord, NAME_PAGE_BYTES_MAX, NameKey, NamePage, Shelf, Unreadable};
 use switchyard_legacy as legacy;
 use switchyard_store::{Disk, Meter, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Digest, NetworkId};
 
 use crate::any_ledger::same_page;
 use crate::slots::{SLOT_HEAD_BYTES, Slots, unless_damaged};

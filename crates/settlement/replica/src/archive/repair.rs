@@ -7,7 +7,7 @@ use std::time::Duration;
 use switchyard_engine::wire::Request;
 use switchyard_ledger::{NamePage, Shelf};
 use switchyard_store::StoreError;
-use switchyard_types::*;
+use switchyard_types::{Committee, Digest, Time, ValidatorId, ValidatorSet};
 
 use super::Archive;
 use crate::bookmark::Bookmark;
@@ -17,7 +17,7 @@ use crate::download::Requests;
 const PAGES_SCRUBBED_PER_STEP: u64 = 2;
 /// From the end of one pass to the next.
 const SCRUB_REST: Duration = Duration::from_secs(24 * 3600);
-/// After this long, the next peer is asked too. It doubles with each round, so that repeats do not fill a narrow line.
+/// After this long, the next peer is asked too. It doubles with each round, so that repeats do not fill a narrow uplink.
 const PATIENCE: Duration = Duration::from_millis(500);
 const PATIENCE_DOUBLINGS_MAX: usize = 4;
 /// A replay can take long, so the peers that have not answered are given this time after all have been asked.

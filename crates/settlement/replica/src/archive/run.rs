@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use switchyard_store::{Disk, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Digest, NetworkId};
 
 use super::filter::Filter;
 use super::{Archive, PAGES_FILE};

@@ -2,7 +2,7 @@
 
 use switchyard_ledger::{Delta, DeltaBase, Ledger};
 use switchyard_store::{Point, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Genesis, Height};
 
 use super::Span;
 use crate::AnyLedger;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use switchyard_ledger::{Changes, DeltaMaker};
 use switchyard_store::{Disk, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Height, NetworkId};
 
 use super::Span;
 use crate::AnyLedger;

@@ -8,7 +8,7 @@ use switchyard_application::{Restore, StateSize};
 use switchyard_engine::wire::Request;
 use switchyard_ledger::{NamePage, Shelf};
 use switchyard_store::StoreError;
-use switchyard_types::*;
+use switchyard_types::{Digest, Height};
 
 use crate::archive::Archive;
 use crate::snapshot::{Manifest, SnapshotWriter, unpack};

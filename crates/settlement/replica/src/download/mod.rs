@@ -25,7 +25,7 @@ use parking_lot::RwLock;
 pub(crate) use serve::{newest_snapshot, snapshot_piece};
 use survey::{Survey, learn};
 use switchyard_store::{History, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Committee, EpochChain, Genesis, Height, Time, ValidatorId, ValidatorSet};
 pub use transfer::ASKS_PER_SOURCE_MAX;
 use transfer::Transfer;
 pub(crate) use wire::Reply;
@@ -38,7 +38,7 @@ const DRAFT: &str = "download.draft";
 /// It doubles with every second failure, in case the link is slow and not the peers.
 const PATIENCE_MIN: Duration = Duration::from_secs(2);
 const PATIENCE_DOUBLINGS_MAX: u32 = 4;
-/// About what a block takes on the line, and each submission in it.
+/// About what a block takes on the uplink, and each submission in it.
 const BLOCK_BYTES: u64 = 1 << 10;
 const SUBMISSION_BYTES: u64 = 200;
 
@@ -83,7 +83,7 @@ struct CutOffs {
 }
 
 impl CutOffs {
-    /// The line is to blame only once an honest peer has been slow, or no other offerer is left to try.
+    /// The uplink is to blame only once an honest peer has been slow, or no other offerer is left to try.
     fn note(&mut self, offerers: ValidatorSet, liars_max: usize) {
         let new = offerers.iter().filter(|peer| self.slow.insert(*peer)).count();
         if new == 0 || self.slow.len() > liars_max {
@@ -101,7 +101,7 @@ pub(crate) struct Download {
     ledger: Arc<RwLock<AnyLedger>>,
     epochs: EpochChain,
     settings: Settings,
-    pub company: Committee,
+    pub latest_committee: Committee,
     peers: ValidatorSet,
     /// The peers have pruned the next block.
     is_needed: bool,
@@ -126,7 +126,7 @@ impl Download {
             catalog: reader.catalog.clone(),
             history: reader.history.clone(),
             ledger: reader.ledger.clone(),
-            company: epochs.current().committee(),
+            latest_committee: epochs.current().committee(),
             epochs,
             settings,
             is_needed: false,
@@ -215,7 +215,7 @@ impl Download {
             }
             Phase::Transfer(transfer) if transfer.is_too_slow(now, self.peers, self.cut_offs.doublings) => {
                 tracing::warn!(height = %transfer.proof.header.height, "a snapshot comes slowly, so trying other peers");
-                self.cut_offs.note(transfer.offerers, self.company.liars_max());
+                self.cut_offs.note(transfer.offerers, self.latest_committee.liars_max());
                 self.fail(transfer.offerers)?
             }
             phase => phase,
@@ -232,7 +232,7 @@ impl Download {
 
     fn is_over(&self, now: Time, survey: &Survey) -> bool {
         let is_promising = |peer, proof: &_| self.is_ahead(proof) && !self.failed.contains(peer);
-        survey.is_over(now, self.company.liars_max(), is_promising)
+        survey.is_over(now, self.latest_committee.liars_max(), is_promising)
     }
 
     fn patience(&self) -> Duration {
@@ -315,8 +315,8 @@ impl Download {
     fn install(&mut self, Transfer { proof, landing, offerers, .. }: Transfer) -> Result<Phase, StoreError> {
         let height = proof.header.height;
         let transfers = self.catalog.newest_up_to(height).map_or(0, |own| own.transfers);
-        let stands = proof.check(&mut self.epochs);
-        match stands.and_then(|()| Manifest::of_offer(proof, &self.epochs, &self.genesis, transfers)) {
+        let is_canonical = proof.check(&mut self.epochs);
+        match is_canonical.and_then(|()| Manifest::of_offer(proof, &self.epochs, &self.genesis, transfers)) {
             Ok(manifest) => {
                 crate::version::note(&*self.catalog.disk, self.epochs.current().version)?;
                 landing.finish(&manifest)?
@@ -336,7 +336,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn liars_that_drip_in_turn_earn_no_more_time_but_a_slow_line_does() {
+    fn liars_that_drip_in_turn_earn_no_more_time_but_a_slow_uplink_does() {
         let doublings = |offerers: Vec<u16>| {
             let mut cut_offs = CutOffs::default();
             offerers

@@ -2,7 +2,7 @@
 
 use switchyard_store::StoreError;
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, Handoff, Handoffs, Height, encode};
 
 use super::wire::Reply;
 use crate::snapshot::Catalog;

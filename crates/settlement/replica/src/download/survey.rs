@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_engine::wire::Request;
-use switchyard_types::*;
+use switchyard_types::{EpochChain, EpochNumber, Handoff, ProofError, Time, ValidatorId, ValidatorSet};
 
 use super::Requests;
 use super::wire::Reply;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_engine::wire::Request;
 use switchyard_ledger::PIECE_BYTES_MAX;
 use switchyard_store::StoreError;
-use switchyard_types::*;
+use switchyard_types::{QueuePlace, Throughput, Time, ValidatorId, ValidatorSet};
 
 use super::Requests;
 use super::landing::Landing;
@@ -26,7 +26,7 @@ const ASKED_BYTES_PER_SOURCE_MAX: usize = 24 * PIECE_BYTES_USUAL;
 /// Choosing what to ask takes time by the open asks, so it waits until one in so many has been answered.
 const ASKS_PER_ANSWER: usize = 16;
 /// A transfer starts with its patience in hand, and earns as much again with so many bytes of true pieces. At first,
-/// a line of 2 Mbit/s earns enough.
+/// an uplink of 2 Mbit/s earns enough.
 const BYTES_PER_PATIENCE: u32 = 448 << 10;
 /// What it has earned carries it over a bad spell, of at most this long.
 const EARNED_MAX: Duration = Duration::from_secs(60);
@@ -71,7 +71,7 @@ struct Asked {
 }
 
 impl Asked {
-    /// How long it has waited, beyond what the line explains.
+    /// How long it has waited, beyond what the uplink explains.
     fn wait(&self, now: Time, line: &Throughput) -> Duration {
         (now - self.at).saturating_sub(self.place.map_or(Duration::ZERO, |place| line.excuse(place)))
     }
@@ -136,7 +136,7 @@ impl Transfer {
 
     /// Whether to try those `peers` that are no sources, since the whole snapshot takes too long at the speed so far. The time
     /// that has passed counts too, so a liar gains nothing by beginning well. The limit has so many `doublings`,
-    /// in case the line is slow.
+    /// in case the uplink is slow.
     pub fn is_too_slow(&self, now: Time, peers: ValidatorSet, doublings: u32) -> bool {
         let (elapsed, pieces) = (now - self.began, self.landing.size().pieces);
         let limit = (2 * RUN_UP + TIME_PER_PIECE * pieces) * 2_u32.saturating_pow(doublings);

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_engine::wire::Offer;
 use switchyard_store::Point;
-use switchyard_types::*;
+use switchyard_types::{Certificate, Handoff, Header, Height};
 
 use crate::mend::{Anchor, Page};
 

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use switchyard_legacy::{NamePage, forgotten_names, imported, keeps_all_names, may_have_lapsed};
 use switchyard_store::{Disk, History, ReadError, StoreError};
-use switchyard_types::*;
+use switchyard_types::{
+    Commit, Digest, FormatVersion, Header, Height, HistoryGap, ImportedName, NetworkId, Timestamp,
+    ValidatorId,
+};
 
 use super::OldNameList;
 use crate::archive::PAGE_SLOT_BYTES;

@@ -1,7 +1,7 @@
 //! The file of old names that each validator writes, and that members unite and compare.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{Digest, HistoryGap, ImportedName, encode};
 
 const MAGIC: &[u8] = b"switchyard old names 1\n";
 

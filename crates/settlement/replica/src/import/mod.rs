@@ -16,7 +16,9 @@ pub use list::OldNameList;
 use parking_lot::RwLock;
 use switchyard_ledger::Import;
 use switchyard_store::{Disk, History, StoreError};
-use switchyard_types::*;
+use switchyard_types::{
+    Digest, FormatVersion, Genesis, Header, Height, HistoryGap, ImportPiece, ImportStep, Time, ValidatorId,
+};
 
 use crate::AnyLedger;
 use crate::slots::unless_damaged;

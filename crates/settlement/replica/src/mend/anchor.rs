@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_application::Restore;
 use switchyard_engine::wire::{Offer, Request};
 use switchyard_store::{History, Reach, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Genesis, Height, Time, Timestamp, ValidatorId, ValidatorSet};
 
 use super::{BYTES_PER_SECOND, BYTES_PER_SECOND_MIN, Mender, Patience, QUIET_START, time_for};
 use crate::AnyLedger;
@@ -205,9 +205,10 @@ impl Anchorer {
             Anchor::Genesis => None,
             Anchor::Snapshot(offer) if offer.header.height < first => {
                 let proof = TipProof::from(*offer);
-                let stands =
+                let is_canonical =
                     mender.epochs.check_commit(proof.header.epoch, &proof.header, &proof.certificate);
-                match stands.and_then(|()| Manifest::of_offer(proof, &mender.epochs, &self.genesis, 0)) {
+                match is_canonical.and_then(|()| Manifest::of_offer(proof, &mender.epochs, &self.genesis, 0))
+                {
                     Ok(manifest) => Some(manifest),
                     Err(_) => return Ok(()),
                 }

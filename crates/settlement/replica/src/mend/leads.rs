@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use switchyard_store::{History, Point, Reach};
-use switchyard_types::*;
+use switchyard_types::{Committee, Time, ValidatorId};
 
 use super::seek::{PLACES_MAX, Seek};
 use super::sources::Sources;

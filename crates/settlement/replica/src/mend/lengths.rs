@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_store::Point;
-use switchyard_types::*;
+use switchyard_types::{Committee, Sequence, Time, ValidatorId, ValidatorSet};
 
 use super::proof::ALLOWED_STEPS;
 

@@ -33,7 +33,10 @@ use sources::Sources;
 use switchyard_engine::budget::serving_time;
 use switchyard_engine::wire::Request;
 use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError, follows, tip_after};
-use switchyard_types::*;
+use switchyard_types::{
+    Certificate, Committee, EpochChain, Handoff, Header, Height, Sequence, Time, Timestamp, Tip, ValidatorId,
+    ValidatorSet,
+};
 
 use crate::Settings;
 use crate::chores::STEP_INTERVAL;

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_store::{History, Passage, Point};
+use switchyard_types::encode;
 use switchyard_types::limits::{BATCH_BYTES_MAX, PROPOSAL_BYTES_MAX};
-use switchyard_types::*;
 
 use super::Flaw;
 

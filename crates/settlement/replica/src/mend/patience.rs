@@ -1,8 +1,8 @@
-//! How long a peer is given to answer. It follows the line, and the liars alone can move it neither way.
+//! How long a peer is given to answer. It follows the uplink, and the liars alone can move it neither way.
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
 const PATIENCE_MIN: Duration = Duration::from_secs(1);
 const DOUBLINGS_MAX: u32 = 4;
@@ -20,7 +20,7 @@ impl Patience {
         PATIENCE_MIN * (1 << self.doublings)
     }
 
-    /// What a slow line has added.
+    /// What a slow uplink has added.
     pub fn excess(&self) -> Duration {
         self.span() - PATIENCE_MIN
     }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use switchyard_engine::wire::Request;
 use switchyard_store::{Passage, Point};
-use switchyard_types::*;
+use switchyard_types::{
+    Certificate, Committee, EpochChain, Header, Sequence, Time, Timestamp, ValidatorId, ValidatorSet,
+};
 
 use super::proof::ALLOWED_STEPS;
 use crate::download::Requests;

@@ -5,7 +5,10 @@
 
 use switchyard_engine::budget::{COMMIT_BYTES_MAX, COMMIT_RELEASES_BYTES_MAX};
 use switchyard_store::{Point, Reach, StoreError};
-use switchyard_types::*;
+use switchyard_types::{
+    Batch, Certificate, Digest, EpochChain, Header, Height, NetworkId, ProofError, ProposalId, Release,
+    Sequence, Step, encode,
+};
 
 use super::lengths::Doublings;
 use super::page::PAGE_BYTES_MAX;
@@ -61,9 +64,8 @@ impl Proof {
         let Step { proposal, batches, execution } = step;
         let (id, sequence) = (proposal.id(), self.point.sequence.next());
         let (bytes, releases) = (borsh::object_length(step).map_err(|_| Flaw::TooLong)?, &execution.releases);
-        // Each release counts as one with labels, so that there cannot be more of those without.
-        let unused =
-            releases.iter().filter(|its| its.labels == HoldLabels::BLANK).count() * size_of::<HoldLabels>();
+        // Each release counts as a longest one, so that there cannot be more of the short ones.
+        let unused: usize = releases.iter().map(|its| Release::BYTES_MAX - encode(its).len()).sum();
         self.count(bytes + unused, releases.len())?;
         if proposal.sequence != sequence || self.proposal.is_some_and(|parent| parent != proposal.parent) {
             return Err(ProofError::BrokenChain.into());
@@ -130,6 +132,7 @@ impl Proof {
 #[cfg(test)]
 mod tests {
     use switchyard_engine::budget::{PINNED_OR_UNWRITTEN_BYTES_MAX, SEQUENCE_WINDOW};
+    use switchyard_types::EpochNumber;
     use switchyard_types::limits::PROPOSAL_EXPIRIES_MAX;
 
     use super::*;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_store::{History, Passage, Point, ReadError, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Height, Sequence, Time};
 
 use super::{QUIET_START, time_for};
 use crate::bookmark::Bookmark;

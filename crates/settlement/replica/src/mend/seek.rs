@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use switchyard_engine::wire::Request;
 use switchyard_store::{Point, Reach};
-use switchyard_types::*;
+use switchyard_types::{Certificate, EpochChain, Header, Height, Sequence, Time, Timestamp, ValidatorId};
 
 /// In one lead a peer may name so many places in a row within a hole, and send nothing from them.
 pub(super) const PLACES_MAX: u32 = 8;

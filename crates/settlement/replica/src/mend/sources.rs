@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Committee, Time, ValidatorId};
 
 /// It doubles with each failure in a row.
 const SHUN_MIN: Duration = Duration::from_secs(2);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use switchyard_store::{Disk, Point, StoreError};
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, Genesis, Header, Height, NetworkId, Sequence, Timestamp};
 
 use super::{Manifest, Pins, RecentTables, SnapshotFile};
 use crate::tenure::Tenure;

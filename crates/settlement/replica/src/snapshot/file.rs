@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use switchyard_store::{BARRIER_FILE, Disk, File, Preamble, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Height, NetworkId, encode};
 
 use super::{Manifest, pack, unpack};
 

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_engine::wire::Offer;
 use switchyard_store::{Base, Point};
-use switchyard_types::*;
+use switchyard_types::{
+    Certificate, Commit, Epoch, EpochChain, EpochNumber, Genesis, Handoff, Handoffs, Header, ProofError,
+    Proposal, Tip,
+};
 
 /// A certificate with the header and the proposal that it names.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -13,5 +13,5 @@ pub(crate) use file::{RecentTables, SnapshotFile, SnapshotWriter};
 pub(crate) use manifest::{Manifest, TipProof};
 pub(crate) use packing::{PACKED_BYTES_USUAL, pack, unpack};
 pub(crate) use pins::Pins;
-pub use taker::SnapshotPace;
+pub use taker::SnapshotThrottle;
 pub(crate) use taker::{Taker, Trigger};

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use switchyard_store::Point;
-use switchyard_types::*;
+use switchyard_types::{Height, Time};
 
 use super::Listed;
 use crate::Settings;

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use switchyard_application::{Application, Snapshot, StateSize};
 use switchyard_ledger::Shelf;
 use switchyard_store::{History, StoreError};
-use switchyard_types::*;
+use switchyard_types::{Commit, Handoffs, Time, Timestamp};
 
 use super::{Catalog, Listed, Manifest, SnapshotWriter, TipProof, pack};
 use crate::archive::Archive;
@@ -24,7 +24,7 @@ const HASTE: u32 = 10;
 const OVERDUE_TURNS: u64 = 2;
 /// More would keep the other chores waiting.
 const PIECES_PER_STEP_MAX: u32 = 1000;
-/// A [`SnapshotPace`] lets the log grow by about so many segments while one snapshot is written.
+/// A [`SnapshotThrottle`] lets the log grow by about so many segments while one snapshot is written.
 const SEGMENTS_AHEAD_MAX: u64 = 8;
 const DRAFT: &str = "snapshot.draft";
 
@@ -46,14 +46,14 @@ enum Baton {
 /// Keeps a quick catch-up from filling the disk with blocks before a snapshot is written, behind which they could be pruned.
 /// There would then be no room for that snapshot. A replica that does not prune is never held up.
 #[derive(Clone)]
-pub struct SnapshotPace {
+pub struct SnapshotThrottle {
     baton: Arc<Mutex<Baton>>,
     bytes_max: Option<u64>,
     /// It has none at first, since earlier processes may have outrun the snapshot of this one's replay.
     bytes_left: u64,
 }
 
-impl SnapshotPace {
+impl SnapshotThrottle {
     /// Whether `commit` may be stored now. If not, the snapshot is written as fast as it can be.
     pub fn admits(&mut self, commit: &Commit) -> bool {
         let Some(bytes_max) = self.bytes_max else { return true };
@@ -130,10 +130,10 @@ impl Trigger {
         }
     }
 
-    pub fn pace(&self) -> SnapshotPace {
+    pub fn throttle(&self) -> SnapshotThrottle {
         let Settings { retain, segment_bytes, .. } = self.settings;
         let bytes_max = retain.map(|_| SEGMENTS_AHEAD_MAX * u64::from(segment_bytes));
-        SnapshotPace { baton: self.baton.clone(), bytes_max, bytes_left: 0 }
+        SnapshotThrottle { baton: self.baton.clone(), bytes_max, bytes_left: 0 }
     }
 
     pub fn taker(&self, catalog: Arc<Catalog>) -> Taker {

@@ -115,15 +115,15 @@ fn deltas_beyond_the_log_are_removed() {
 
 #[test]
 fn deltas_of_a_chain_that_a_recovery_has_given_up_are_removed() {
-    let standing = Chain::new(7, 30).recovered().continued(60);
+    let canonical = Chain::new(7, 30).recovered().continued(60);
     for commits in [45, 60, 91] {
         let given_up = Chain::new(7, commits);
         let (other, _) = Machine::at_tip(&given_up, ONLY_DELTAS);
-        let (machine, _) = Machine::at_tip(&standing, NO_SNAPSHOTS);
+        let (machine, _) = Machine::at_tip(&canonical, NO_SNAPSHOTS);
         other.files(".delta").iter().for_each(|name| machine.restore(&other, name));
         assert!(newest_delta(&machine) > Chain::new(7, 31).tip.header.height);
         let recovered = machine.recover();
-        assert_eq!((recovered.tip, recovered.amnesia), (standing.tip.clone(), None));
+        assert_eq!((recovered.tip, recovered.amnesia), (canonical.tip.clone(), None));
         assert!(machine.files(".delta").is_empty());
     }
 }

@@ -15,7 +15,7 @@ use crate::machine::*;
 /// Enough accounts for several windows of pieces.
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_accounts(5, 120, 150_000));
 const SERVER: Settings = Settings { snapshot_period: Duration::from_secs(4), ..SETTINGS };
-const LINE_BYTES_PER_SECOND: u64 = 250_000;
+const UPLINK_BYTES_PER_SECOND: u64 = 250_000;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The first byte of an offer.
 const REPLY_OFFER: u8 = 1;
@@ -40,9 +40,9 @@ enum Manner {
     Nameless,
     /// Sends one piece a second.
     Trickling,
-    /// Sends its first so many pieces promptly, and then five a second, which is enough to pass for a slow line.
+    /// Sends its first so many pieces promptly, and then five a second, which is enough to pass for a slow uplink.
     Dripping(usize),
-    /// Honest, behind a line of [`LINE_BYTES_PER_SECOND`] that all such peers share.
+    /// Honest, behind an uplink of [`UPLINK_BYTES_PER_SECOND`] that all such peers share.
     Throttled,
 }
 
@@ -109,7 +109,7 @@ impl Peers {
             }
             (Manner::Throttled, _) => {
                 let free = self.in_flight.iter().map(|(due, ..)| *due).fold(due, Time::max);
-                due = free + Duration::from_micros(bytes.len() as u64 * 1_000_000 / LINE_BYTES_PER_SECOND);
+                due = free + Duration::from_micros(bytes.len() as u64 * 1_000_000 / UPLINK_BYTES_PER_SECOND);
             }
             _ => {}
         }
@@ -250,11 +250,11 @@ fn lost_replies_and_a_slow_link_cost_only_time() {
 }
 
 #[test]
-fn a_slow_line_carries_each_piece_once_and_is_kept_busy() {
+fn a_slow_uplink_carries_each_piece_once_and_is_kept_busy() {
     let mut quick = Peers::new(&[Manner::Honest; 3], &[]);
     assert!(quick.serve(&mut laggard().1, 5).unwrap());
     let mut slow = Peers::new(&[Manner::Throttled; 3], &[]);
-    assert!(slow.serve(&mut laggard().1, quick.sent_bytes / LINE_BYTES_PER_SECOND + 3).unwrap());
+    assert!(slow.serve(&mut laggard().1, quick.sent_bytes / UPLINK_BYTES_PER_SECOND + 3).unwrap());
     assert!(slow.sent_bytes < quick.sent_bytes / 100 * 101);
 }
 
@@ -327,7 +327,7 @@ fn run_for_a_second(process: &mut Process) {
 
 /// The download takes several times as long as the peers keep a snapshot or a block, and so does fetching the blocks after it.
 #[test]
-fn a_wiped_validator_on_a_slow_line_catches_up_by_one_download_while_its_peers_prune() {
+fn a_wiped_validator_on_a_slow_uplink_catches_up_by_one_download_while_its_peers_prune() {
     let settings = |me| Settings {
         me: ValidatorId(me),
         snapshot_every_transfers: 5,

@@ -10,7 +10,7 @@ use switchyard_types::*;
 use crate::chain::Chain;
 use crate::machine::*;
 
-static STANDING: LazyLock<Chain> = LazyLock::new(|| Chain::new(7, 30).recovered().continued(60));
+static CANONICAL: LazyLock<Chain> = LazyLock::new(|| Chain::new(7, 30).recovered().continued(60));
 /// It is the longer, so its snapshot is the newer.
 static GIVEN_UP: LazyLock<Chain> = LazyLock::new(|| Chain::new(7, 200));
 const LIAR: ValidatorId = ValidatorId(1);
@@ -19,7 +19,7 @@ const LIAR: ValidatorId = ValidatorId(1);
 /// after so many steps.
 fn run(process: &mut Process, wants_snapshot: bool, honest_steps: usize) {
     static READERS: LazyLock<[Reader; 2]> = LazyLock::new(|| {
-        [&STANDING, &GIVEN_UP].map(|chain| Machine::at_tip(chain, SETTINGS).1.replica.reader)
+        [&CANONICAL, &GIVEN_UP].map(|chain| Machine::at_tip(chain, SETTINGS).1.replica.reader)
     });
     let (end, mut asked) = (process.now + Duration::from_secs(60), Vec::new());
     for step in 0.. {
@@ -42,9 +42,9 @@ fn run(process: &mut Process, wants_snapshot: bool, honest_steps: usize) {
     }
 }
 
-/// A new validator that has loaded a snapshot. Its start checks that the tip is one of the standing chain.
+/// A new validator that has loaded a snapshot. Its start checks that the tip is one of the canonical chain.
 fn newcomer(honest_steps: usize) -> Machine<'static> {
-    let machine = Machine::new(&STANDING, SETTINGS);
+    let machine = Machine::new(&CANONICAL, SETTINGS);
     run(&mut machine.start().unwrap(), true, honest_steps);
     assert!(machine.recover().epochs.newest_recovery().is_some());
     machine
@@ -61,7 +61,7 @@ fn a_liar_that_answers_first_gets_no_given_up_snapshot_stored_and_rules_out_no_t
 fn a_gap_is_filled_with_no_block_from_beyond_the_end_of_its_era() {
     let mut process = newcomer(0).run_to(usize::MAX);
     run(&mut process, false, 1);
-    for Block { header, .. } in STANDING.blocks() {
+    for Block { header, .. } in CANONICAL.blocks() {
         assert_eq!(process.history().header(header.height).unwrap(), header);
     }
 }

@@ -8,7 +8,7 @@ use crate::chain::{Chain, PROTOCOLS, Turn};
 use crate::machine::*;
 
 fn amnesia(machine: &Machine) -> String {
-    machine.recover().amnesia.expect("the loss is noticed")
+    machine.recover().amnesia.expect("the rollback is noticed")
 }
 
 #[test]

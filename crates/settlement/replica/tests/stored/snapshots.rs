@@ -124,15 +124,15 @@ fn starts_that_fail_on_a_full_disk_add_running_time_until_its_blocks_may_be_prun
 }
 
 #[test]
-fn a_quick_catch_up_that_keeps_the_pace_leaves_snapshots_behind_which_a_full_disk_is_pruned() {
+fn a_quick_catch_up_that_heeds_the_throttle_leaves_snapshots_behind_which_a_full_disk_is_pruned() {
     let chain = Chain::new(4, 200);
     let settings = Settings { awaits_archive: true, segment_bytes: 1 << 10, ..PRUNING };
     let machine = Machine::new(&chain, settings);
     let mut process = machine.start().unwrap();
-    let mut pace = process.replica.reader.snapshot_pace();
+    let mut throttle = process.replica.reader.snapshot_throttle();
     // The chores get no time of their own.
     for turn in &chain.turns {
-        while matches!(turn, Turn::Commit(commit) if !pace.admits(commit)) {
+        while matches!(turn, Turn::Commit(commit) if !throttle.admits(commit)) {
             process
                 .replica
                 .writer

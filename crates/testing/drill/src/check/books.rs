@@ -6,7 +6,11 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use switchyard_harness::model::{Holding, Model};
 use switchyard_harness::replay::is_timely;
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, AccountOrder, Action, After, Block, Content, Currency, Cut, Entry, Header, Height,
+    LineRef, MemberOrder, Name, Offset, Outcome, Scope, Submission, SubmissionId, TestNetwork, Transfer,
+    ValidatorId, ValidatorSet, limits,
+};
 
 use super::chain::Chain;
 use super::crypto::{SUBMISSION, Signatures, account_key};
@@ -88,7 +92,7 @@ impl<'a> Books<'a> {
                 books.run(header, entry, findings);
             }
             books.model.end_block(header);
-            if chain.losses.contains(header) {
+            if chain.rollbacks.contains(header) {
                 books.keep_freezes(record, header.height);
             }
             books.currencies.set(header.height, &books.model.currencies);
@@ -111,7 +115,7 @@ impl<'a> Books<'a> {
         books
     }
 
-    /// Applies the freezes that the members' decision has kept, if its loss is the block at `height`.
+    /// Applies the freezes that the members' decision has kept, if its rollback is the block at `height`.
     fn keep_freezes(&mut self, record: &Record, height: Height) {
         let frozen = record.incidents.iter().rev().find_map(|incident| match &incident.kind {
             IncidentKind::Recovered { undoes_after: Some(kept), frozen } if kept.next() == height => {
@@ -293,6 +297,8 @@ fn is_junk_of(liar: ValidatorId, content: &Content) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::{Digest, Generation, Terms};
+
     use super::*;
 
     #[test]

@@ -6,7 +6,10 @@ use std::time::Duration;
 use switchyard_client::Hold;
 use switchyard_harness::hashes::hash;
 use switchyard_harness::model::{DealProgress, Holding, supplies, totals};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, AccountOrder, Action, Content, Deal, DealState, Entry, Height, HoldId, HoldKind, HoldState,
+    LineRef, Operation, Outcome, Scope,
+};
 
 use super::books::key_of;
 use super::order::Known;
@@ -51,7 +54,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
                 findings.require(Promise::Progress, is_final || is_excused, describe);
             }
             Told::Inventory(inventory) => check_inventory(case, inventory, findings),
-            _ if case.losses.may_have_undone(call.span) => {}
+            _ if case.rollbacks.may_have_undone(call.span) => {}
             told => findings.require(promise_of(told), hearing.is_true(), describe),
         }
     }
@@ -61,7 +64,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
 }
 
 /// Whether enough validators have refused it for now, and the replay bears that out for the time at which the call began.
-/// A loss pauses currencies, suspends accounts, and can undo the raise of a fence that a call signs.
+/// A rollback pauses currencies, suspends accounts, and can undo the raise of a fence that a call signs.
 fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &str) -> bool {
     let is_paused = |account| {
         let (holding, currencies) =

@@ -1,7 +1,10 @@
 //! The chain itself: its links, its epochs, its certificates, and each validator's copy.
 
 use switchyard_harness::hashes::hash;
-use switchyard_types::*;
+use switchyard_types::{
+    Action, ApprovedMotion, Block, Claim, Digest, Entry, EpochConfig, EpochNumber, FaultModel, Finality,
+    FormatVersion, Genesis, Header, Height, MemberOrder, Outcome, Switch, encode,
+};
 
 use super::crypto::{APPROVAL, STATEMENT, Signatures, entries_root, quorum, sealers};
 use super::{Case, Findings, Promise, map_in_parallel};
@@ -18,8 +21,8 @@ pub struct Chain<'a> {
     hashes: Vec<Digest>,
     /// With their ids. Epoch `e` is at `e - 1`.
     pub epochs: Vec<(Digest, EpochConfig)>,
-    /// The blocks by which the members have accepted a loss.
-    pub losses: Vec<Header>,
+    /// The blocks by which the members have accepted a rollback.
+    pub rollbacks: Vec<Header>,
 }
 
 impl<'a> Chain<'a> {
@@ -29,7 +32,7 @@ impl<'a> Chain<'a> {
             blocks: &record.blocks,
             hashes: Vec::new(),
             epochs: Vec::new(),
-            losses: Vec::new(),
+            rollbacks: Vec::new(),
         };
         chain.append(&genesis.header());
         let whole = map_in_parallel(&record.blocks, |sighting| is_whole(&sighting.block));
@@ -63,18 +66,18 @@ impl<'a> Chain<'a> {
             })
     }
 
-    /// Whether a loss has given up the block with this `header`, if it was ever final.
+    /// Whether a rollback has given up the block with this `header`, if it was ever final.
     pub fn has_given_up(&self, header: &Header) -> bool {
-        self.losses.iter().any(|loss| {
-            header.generation == loss.generation && header.height >= loss.height && header != loss
+        self.rollbacks.iter().any(|rollback| {
+            header.generation == rollback.generation && header.height >= rollback.height && header != rollback
         })
     }
 
     fn append(&mut self, header: &Header) {
         let digest = hash("header", header);
         self.hashes.push(digest);
-        self.losses.extend(
-            header.next_epoch.as_ref().and_then(|next| next.recovery()?.loss).map(|_| header.clone()),
+        self.rollbacks.extend(
+            header.next_epoch.as_ref().and_then(|next| next.recovery()?.rollback).map(|_| header.clone()),
         );
         let scope = |next: &EpochConfig| {
             next.era.map_or_else(|| hash("epoch", &digest), |era| hash("epoch scope", &(era.id, next.number)))
@@ -101,12 +104,12 @@ impl<'a> Chain<'a> {
     fn check_certificates(&self, record: &Record, findings: &mut Findings) {
         let mut certified = vec![false; self.hashes.len()];
         let verdicts = map_in_parallel(&record.finalities, |finality| self.check_finality(finality));
-        let stands = |header: &Header| header.height <= self.height() && !self.has_given_up(header);
+        let is_canonical = |header: &Header| header.height <= self.height() && !self.has_given_up(header);
         for (finality, verdict) in record.finalities.iter().zip(verdicts) {
             let sealed = finality.headers.last().map(|header| header.height).unwrap_or_default();
             let describe = || format!("a certificate of block {sealed}: {}", verdict.clone().unwrap_err());
             findings.require(Promise::Certified, verdict.is_ok(), describe);
-            for header in finality.headers.iter().filter(|header| verdict.is_ok() && stands(header)) {
+            for header in finality.headers.iter().filter(|header| verdict.is_ok() && is_canonical(header)) {
                 let (height, same) =
                     (header.height, self.hash_at(header.height) == Some(hash("header", header)));
                 findings.require(Promise::OneChain, same, || {

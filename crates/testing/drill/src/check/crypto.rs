@@ -3,7 +3,9 @@
 use borsh::BorshSerialize;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 use switchyard_harness::hashes::{hash, hash_bytes, hash_padded, hasher};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Digest, Entry, FaultModel, PublicKey, Signature, TestNetwork, ValidatorId, encode,
+};
 
 pub const SUBMISSION: u8 = 1;
 pub const STATEMENT: u8 = 2;

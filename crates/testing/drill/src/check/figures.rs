@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::Serialize;
-use switchyard_types::*;
+use switchyard_types::{Time, ValidatorId};
 
 use super::books::Operations;
 use super::timeline::FOR_EVER;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Time, ValidatorId};
 
 use super::{Case, Findings, Promise, at};
 use crate::record::{Incident, IncidentKind, Sample};

@@ -7,12 +7,12 @@ mod calls;
 mod chain;
 mod crypto;
 mod figures;
-mod losses;
 mod machines;
 mod order;
 mod progress;
 mod reads;
 mod recovery;
+mod rollbacks;
 mod timeline;
 mod writes;
 
@@ -24,11 +24,11 @@ use anyhow::Context;
 pub use figures::Figures;
 use serde::Serialize;
 use switchyard_harness::model::Model;
-use switchyard_types::*;
+use switchyard_types::{Genesis, Height, Time, ValidatorId};
 
 use self::books::Books;
 use self::chain::Chain;
-use self::losses::Losses;
+use self::rollbacks::Rollbacks;
 use self::timeline::Timeline;
 use crate::record::{End, IncidentKind, Record};
 
@@ -175,7 +175,7 @@ struct Case<'a> {
     end: End,
     chain: Chain<'a>,
     books: Books<'a>,
-    losses: Losses,
+    rollbacks: Rollbacks,
     timeline: Timeline,
 }
 
@@ -185,12 +185,12 @@ pub fn check(record: &Record, limits: Limits) -> anyhow::Result<Report> {
     let mut findings = Findings::default();
     let chain = Chain::check(record, &genesis, &mut findings);
     let books = Books::check(record, &chain, Model::founded(&genesis, test), test, &mut findings);
-    let losses = Losses::new(record, &chain, &books);
+    let rollbacks = Rollbacks::new(record, &chain, &books);
     let honest: Vec<_> =
         genesis.committee().validators().filter(|id| !record.setup.liars.contains(id)).collect();
     let timeline = Timeline::new(record, &chain, &honest);
     let end = check_end(record, &chain, &mut findings);
-    let case = Case { record, limits, honest, end, chain, books, losses, timeline };
+    let case = Case { record, limits, honest, end, chain, books, rollbacks, timeline };
     let figures = Figures::of(&case);
     chain::check_histories(&case, &mut findings);
     writes::check(&case, &mut findings);

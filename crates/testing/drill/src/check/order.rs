@@ -2,7 +2,7 @@
 //! whatever was answered before a call began has an earlier place than that call.
 
 use foldhash::HashMap;
-use switchyard_types::*;
+use switchyard_types::{Height, Scope, Time};
 
 use super::books::{Key, key_of};
 use super::{Case, Findings, Promise, at, reads};
@@ -48,16 +48,17 @@ pub fn first_sent(record: &Record) -> HashMap<Key, Time> {
 pub struct Known(Vec<(Time, Height)>);
 
 impl Known {
-    pub fn of(Case { record, losses, .. }: &Case) -> Self {
+    pub fn of(Case { record, rollbacks, .. }: &Case) -> Self {
         let writes = record.writes.iter().map(|write| (write.span.ended, write.answer.height()));
         let reads = record.reads.iter().map(|read| (read.span.ended, read.answer.height()));
         let blocks = record.blocks.iter().map(|sighting| (sighting.at, Some(sighting.block.header.height)));
-        let calls = record.calls.iter().filter(|call| !losses.may_have_undone(call.span));
+        let calls = record.calls.iter().filter(|call| !rollbacks.may_have_undone(call.span));
         let calls = calls.map(|call| (call.span.ended, call.told.height()));
-        let stands = |(time, height): (Time, Option<Height>)| {
-            Some((time, height.filter(|height| !losses.gave_up(*height, time))?))
+        let is_canonical = |(time, height): (Time, Option<Height>)| {
+            Some((time, height.filter(|height| !rollbacks.gave_up(*height, time))?))
         };
-        let mut steps: Vec<_> = writes.chain(reads).chain(blocks).chain(calls).filter_map(stands).collect();
+        let mut steps: Vec<_> =
+            writes.chain(reads).chain(blocks).chain(calls).filter_map(is_canonical).collect();
         steps.sort_unstable();
         steps.dedup_by(|later, earlier| later.1 <= earlier.1);
         Self(steps)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Time, limits};
 
 use super::books::key_of;
 use super::chain::is_recovery;

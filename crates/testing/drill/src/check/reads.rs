@@ -1,13 +1,13 @@
 //! Each answer to a read, against the replay. How fresh it had to be is in `order`.
 
-use switchyard_types::*;
+use switchyard_types::Scope;
 
 use super::{Case, Findings, Promise, at};
 use crate::record::{Answer, Question, Read, Route};
 
 pub fn check(case: &Case, findings: &mut Findings) {
     for read in &case.record.reads {
-        if read.answer != Answer::None && !case.losses.undid(&read.answer, read.span) {
+        if read.answer != Answer::None && !case.rollbacks.undid(&read.answer, read.span) {
             findings.require(Promise::SameState, is_right(case, read), || describe(read));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Header, Height, Time, ValidatorId};
 
 use super::chain::is_recovery;
 use super::order::first_sent;
@@ -97,7 +97,7 @@ fn check_amnesia(case: &Case, validator: ValidatorId, harm: &Incident, findings:
         .filter(|header| (lost_from..=Height(seen)).contains(&header.height))
         .map(|header| header.epoch)
         .max();
-    // Heights are used again after a loss, so a block that it gave up may be from before the harm. But none is that
+    // Heights are used again after a rollback, so a block that it gave up may be from before the harm. But none is that
     // follows the first new block in that block's own generation.
     let first_new = case
         .chain

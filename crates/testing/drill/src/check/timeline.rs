@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Time, ValidatorId, ValidatorSet};
 
 use super::chain::Chain;
 use super::crypto::{quorum, sealers};

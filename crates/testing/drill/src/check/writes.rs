@@ -1,7 +1,7 @@
 //! Each answer to a submission, against the chain.
 
 use foldhash::HashSet;
-use switchyard_types::*;
+use switchyard_types::{After, Cut, Entry, Height, Lookup, Name, Scope};
 
 use super::books::{Key, key_of};
 use super::{Case, Findings, Promise, at};
@@ -21,7 +21,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
             format!("{id} got {answer:?} by {route:?} {}; its id is in {chain}", at(span.ended))
         };
         match answer {
-            Answer::Receipt(_) if case.losses.undid(answer, *span) => {}
+            Answer::Receipt(_) if case.rollbacks.undid(answer, *span) => {}
             Answer::Receipt(placement) => {
                 findings.require(Promise::Durable, settled && case.is_placed(key, placement), describe);
             }
@@ -32,7 +32,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
                     "out_of_order" => found
                         .filter(|_| settled)
                         .is_none_or(|(height, entry)| case.follows_its_predecessor(*height, entry)),
-                    "conflict" => !settled && (found.is_some() || case.losses.may_have_undone(*span)),
+                    "conflict" => !settled && (found.is_some() || case.rollbacks.may_have_undone(*span)),
                     _ => !settled,
                 };
                 findings.require(Promise::Refusals, true_word, describe);

@@ -6,7 +6,10 @@ use std::time::Duration;
 use switchyard_api::receipt_request::{Lookup, Scope};
 use switchyard_api::{AccountsRequest, ReceiptReply, ReceiptRequest, Refusal, SubmitRequest};
 use switchyard_client::{Error, Proofs};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Digest, Entry, Header, Height, Inclusion, Receipt, Submission, SubmissionId, Time,
+    ValidatorId, encode, limits,
+};
 use tonic::{Response, Status};
 
 use crate::record::{Answer, Event, Placement, Question, Read, Route, Write};

@@ -12,7 +12,9 @@ use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use switchyard_api::{Answers, Submissions, answer};
 use switchyard_client::{Client, Options};
-use switchyard_types::*;
+use switchyard_types::{
+    Action, Digest, Height, Inclusion, Submission, SubmissionId, TestKey, Time, ValidatorId, encode,
+};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::calls::{placed, refused};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_harness::schedule::{SLICE, Schedule};
-use switchyard_types::*;
+use switchyard_types::SubmissionId;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use switchyard_client::now;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Height, Submission, SubmissionId, TestKey, Timestamp, Transfer};
 use tokio::time::sleep;
 
 use crate::record::{Answer, Question};

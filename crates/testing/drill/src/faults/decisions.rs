@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use switchyard_types::*;
+use switchyard_types::{AccountId, FaultModel, Height, TestKey, ValidatorId};
 
 use super::Stage;
 use super::disks::BACKUP_AGE;
@@ -14,7 +14,7 @@ use crate::record::{IncidentKind, Question};
 const CATCHING_UP: Duration = Duration::from_secs(3);
 
 impl Stage {
-    /// Under a crash-only protocol, the lost disks may be all that held a block, so the members must accept a loss.
+    /// Under a crash-only protocol, the lost disks may be all that held a block, so the members must accept a rollback.
     pub fn recover(&mut self, victims: &[ValidatorId]) -> Result<()> {
         let may_lose = self.model() == FaultModel::Crash;
         let latest = Question::Balances { accounts: vec![AccountId(0)], height: None };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::RngExt;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
-use switchyard_types::*;
+use switchyard_types::{FaultModel, ValidatorId};
 
 use super::Stage;
 use crate::record::IncidentKind;

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use switchyard_liars::Kind;
-use switchyard_types::*;
+use switchyard_types::{Committee, FaultModel, ValidatorId};
 
 use crate::run::{Layout, model_of};
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Height, Time, ValidatorId, ValidatorSet};
 
 use super::Stage;
 use super::disks::Harm;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 pub use launch::{Launch, Liars};
 pub(crate) use stage::Stage;
-use switchyard_types::*;
+use switchyard_types::{FaultModel, ValidatorId, limits};
 pub(crate) use wiring::Wiring;
 
 use crate::clients::flood::Flood;
@@ -69,7 +69,7 @@ pub enum Fault {
     FullDisk,
     /// Empty the disks of one too many, and have the members decide to recover
     Recover,
-    /// Restart all from old backups, and have the members accept the loss
+    /// Restart all from old backups, and have the members accept the rollback
     RecoverFromBackups,
     /// Go through every change from one protocol to another
     Switches,

@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use switchyard_harness::processes::Processes;
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Height, Time, ValidatorId};
 use tokio::runtime::Handle;
 
 use super::{Launch, Wiring};

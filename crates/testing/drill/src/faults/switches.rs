@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use switchyard_client::Error;
-use switchyard_types::*;
+use switchyard_types::{FaultModel, Height, Outcome, Switch};
 
 use super::Stage;
 use crate::record::IncidentKind;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use switchyard_api::{Cause, Refusal, Span};
-use switchyard_types::*;
+use switchyard_types::{Block, Height, ValidatorId};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 

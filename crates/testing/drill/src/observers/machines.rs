@@ -8,7 +8,7 @@ use http_body_util::{BodyExt, Empty};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, ValidatorId};
 use tokio::time::{sleep, timeout};
 
 use crate::record::{Event, Metrics, Sample};

@@ -1,7 +1,10 @@
 //! What the client's banking calls have told their caller.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, Currency, Deal, DealState, Height, HoldId, HoldRecord, HoldState, Outcome, Scope,
+    SubmissionId, Transfer, ValidatorId,
+};
 
 use super::Span;
 

@@ -10,7 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use call::*;
 pub use file::Recorder;
 pub use seconds::Seconds;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Block, Digest, EpochNumber, Finality, Height, Outcome, Submission, SubmissionId, Switch, Time,
+    ValidatorId,
+};
 
 #[derive(Clone, Debug)]
 pub struct Record {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use switchyard_types::*;
+use switchyard_types::{Time, ValidatorSet};
 
 use super::{Answer, Record, Route};
 

@@ -43,7 +43,7 @@ fn repeat(record: &mut Record, operation: &str, outcome: Outcome) {
     insert_after(record, &first, second);
 }
 
-/// Changes the last call for which `doctor` returns something. That one is long after the loss.
+/// Changes the last call for which `doctor` returns something. That one is long after the rollback.
 fn retell(record: &mut Record, doctor: impl Fn(&mut Told) -> Option<()>) {
     record.calls.iter_mut().rev().find_map(|call| doctor(&mut call.told)).unwrap();
 }
@@ -53,17 +53,17 @@ fn inventory(record: &mut Record) -> &mut Inventory {
     inventory
 }
 
-/// The last block that the loss kept, and when the members began to decide on it.
-fn loss() -> (Height, Time) {
-    let loss = |incident: &Incident| match incident.kind {
+/// The last block that the rollback kept, and when the members began to decide on it.
+fn rollback() -> (Height, Time) {
+    let rollback = |incident: &Incident| match incident.kind {
         IncidentKind::Recovered { undoes_after, .. } => Some((undoes_after?, incident.span.began)),
         _ => None,
     };
-    TRUE_RECORD.incidents.iter().find_map(loss).unwrap()
+    TRUE_RECORD.incidents.iter().find_map(rollback).unwrap()
 }
 
 #[test]
-fn a_kill_a_loss_and_a_partition_break_no_promise() {
+fn a_kill_a_rollback_and_a_partition_break_no_promise() {
     assert_eq!(report(&TRUE_RECORD).broken(), []);
     breaks(Promise::Complete, "no hold was held", |record| {
         let blocks = record.blocks.iter_mut().map(|sighting| &mut sighting.block.entries);
@@ -95,6 +95,7 @@ fn a_hold_that_is_accepted_late_or_is_released_early_or_never() {
             amount,
             hold: content.record_ids()[0].unwrap(),
             labels: HoldLabels::BLANK,
+            salt: None,
         };
         let submission =
             release.submission(content.id.time(), record.blocks[0].block.header.generation.unwrap());
@@ -142,7 +143,7 @@ fn money_that_does_not_add_up() {
     breaks(Promise::SameState, "an account is not as replayed", |record| {
         inventory(record).accounts[2].fence += 1
     });
-    breaks(Promise::SameState, "holds are not as replayed", |record| inventory(record).height = loss().0);
+    breaks(Promise::SameState, "holds are not as replayed", |record| inventory(record).height = rollback().0);
 }
 
 #[test]
@@ -163,7 +164,7 @@ fn a_call_that_is_told_of_a_pause_that_has_ended() {
 }
 
 /// Whether the checker excuses the last call that has signed this `operation` alone, if it was for this `payer` and told the
-/// `message`, and no issuer had ended the loss's pause.
+/// `message`, and no issuer had ended the rollback's pause.
 fn is_excused_in_a_pause(operation: &str, payer: u32, message: &str) -> bool {
     let mut record = TRUE_RECORD.clone();
     let resumes = |entry: &Entry| {
@@ -278,8 +279,8 @@ fn a_stale_read_of_a_hold_a_deal_or_a_supply() {
 }
 
 #[test]
-fn a_loss_excuses_only_receipts_of_later_blocks_that_came_before_it() {
-    let (kept, decided) = loss();
+fn a_rollback_excuses_only_receipts_of_later_blocks_that_came_before_it() {
+    let (kept, decided) = rollback();
     let receipt = |record: &Record, is_kept: bool| {
         let wanted = |write: &Write| write.answer.height().is_some_and(|height| (height <= kept) == is_kept);
         record.writes.iter().position(wanted).unwrap()
@@ -289,7 +290,7 @@ fn a_loss_excuses_only_receipts_of_later_blocks_that_came_before_it() {
         record.writes[undone].span.ended = decided;
     });
     breaks(Promise::Durable, "in no block", |record| {
-        let standing = receipt(record, true);
-        record.writes[standing].submission.content.id.0[15] ^= 1;
+        let canonical = receipt(record, true);
+        record.writes[canonical].submission.content.id.0[15] ^= 1;
     });
 }

@@ -1,6 +1,7 @@
 //! Planted wrong answers about a chain of one block, in which account 0 pays 7 of its 10 to account 1.
 
 use switchyard_client::{Addresses, Network, Options};
+use switchyard_types::{Block, Outcome};
 
 use super::*;
 use crate::replay::tests::{genesis, payment, replay};
@@ -20,19 +21,24 @@ fn problems(plant: impl FnOnce(&mut Cited, &Block)) -> String {
     checker.findings.examples.join("\n")
 }
 
-fn problems_of_read(account: u32, height: u64, balance: u64) -> String {
+fn problems_of_read(account: u32, height: u64, reading: Reading) -> String {
     problems(|cited, _| {
-        cited.note_read(cited.newest(), AccountId(account), Some((Height(height), balance)));
+        cited.note_read(cited.newest(), AccountId(account), Some((Height(height), reading)));
     })
 }
 
 #[tokio::test]
 async fn a_balance_must_be_that_of_its_own_height() {
-    assert_eq!(problems_of_read(0, 0, 10) + &problems_of_read(0, 1, 3), "");
-    for (account, height, balance) in [(0, 1, 10), (0, 0, 3), (2, 1, 10), (2, 1, 0)] {
-        assert!(problems_of_read(account, height, balance).contains("and replays to"));
+    let whole = |balance| Reading::Whole(Holding { balance, ..Holding::default() });
+    for read in [Reading::Spendable, whole] {
+        assert_eq!(problems_of_read(0, 0, read(10)) + &problems_of_read(0, 1, read(3)), "");
+        for (account, height, balance) in [(0, 1, 10), (0, 0, 3), (2, 1, 10), (2, 1, 0)] {
+            assert!(problems_of_read(account, height, read(balance)).contains("and replays to"));
+        }
+        assert!(problems_of_read(0, 2, read(3)).contains("the chain has not reached"));
     }
-    assert!(problems_of_read(0, 2, 3).contains("the chain has not reached"));
+    let held = Reading::Whole(Holding { balance: 3, held: 1, ..Holding::default() });
+    assert!(problems_of_read(0, 1, held).contains("and replays to"));
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use switchyard_types::*;
+use switchyard_types::{AccountId, CurrencyId, Genesis, NO_MEMBER, TestNetwork, ValidatorId};
 
 use super::Holding;
 
@@ -117,6 +117,7 @@ impl Accounts {
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng};
+    use switchyard_types::{Committee, FaultModel, Timestamp};
 
     use super::*;
     use crate::model::totals;

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, CurrencyId, Deal, DealId, DealState, Height, HoldKind, HoldRecord, Outcome, Party, Timestamp,
+    Transfer, share_id,
+};
 
 use super::{Model, Ruling, Step, refuse_if};
 
@@ -17,7 +20,7 @@ pub struct DealProgress {
     pub joined: BTreeMap<AccountId, Height>,
     /// The debits that are held for it now. A party that only gains has one of zero.
     pub debits: BTreeMap<AccountId, u64>,
-    /// It is from before a loss, so nobody can join it any more.
+    /// It is from before a rollback, so nobody can join it any more.
     pub has_lapsed: bool,
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_client::Hold;
-use switchyard_types::*;
+use switchyard_types::{AccountId, HoldState, Outcome, Timestamp, Transfer};
 
 use super::{Model, Ruling, Step, refuse_if};
 

@@ -13,7 +13,11 @@ pub use accounts::Accounts;
 pub use deals::DealProgress;
 use foldhash::HashMap;
 use switchyard_client::Hold;
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, AccountOrder, Action, Content, Currency, CurrencyId, CurrencyMotion, DealId, Digest,
+    Entry, FaultModel, FormatVersion, FoundingCurrency, Genesis, Header, HoldId, HoldRecord, Line,
+    MemberOrder, Operation, Outcome, TestNetwork, Transfer, ValidatorSet,
+};
 
 use crate::hashes::{hash, hash_padded};
 
@@ -62,7 +66,7 @@ pub struct Model {
     pub deals: HashMap<DealId, DealProgress>,
     /// It does not know all the holds and deals that have ended, since it began after the genesis or has forgotten some.
     has_gaps: bool,
-    /// The members whose accounts a loss has suspended.
+    /// The members whose accounts a rollback has suspended.
     suspended: ValidatorSet,
     /// Issuers wait while more members than this are suspended.
     suspended_max: usize,
@@ -155,12 +159,14 @@ impl Model {
         }
     }
 
-    /// Call it after the entries of `block`. A block that accepts a loss retires numbers, pauses currencies and
+    /// Call it after the entries of `block`. A block that accepts a rollback retires numbers, pauses currencies and
     /// suspends the members.
     pub fn end_block(&mut self, block: &Header) {
         self.accounts.frozen_members = block.roster().frozen;
         self.suspended = block.suspended();
-        let Some(loss) = block.next_epoch.as_ref().and_then(|next| next.recovery()?.loss) else { return };
+        let Some(rollback) = block.next_epoch.as_ref().and_then(|next| next.recovery()?.rollback) else {
+            return;
+        };
         if block.next_epoch.as_ref().is_some_and(|next| next.version >= FormatVersion::V4) {
             self.deals.values_mut().for_each(|deal| deal.has_lapsed = true);
         }
@@ -168,7 +174,7 @@ impl Model {
             self.suspended_max = members.size() - members.quorum(FaultModel::Byzantine);
         }
         let retired = Holding { frozen: true, ..Holding::default() };
-        self.accounts.extend_to(loss.next_account, retired);
+        self.accounts.extend_to(rollback.next_account, retired);
         self.currencies.iter_mut().for_each(|currency| currency.paused |= currency.issuer.is_some());
     }
 

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 use switchyard_client::{Client, Error, PaymentStatus, Proofs};
-use switchyard_types::*;
+use switchyard_types::{AccountId, Height};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use self::paid::Status;
 pub(crate) use self::paid::{Paid, Payment};
 use crate::bench::Progress;
-use crate::cited::Floors;
+use crate::cited::{Floors, Reading};
 use crate::lane::until;
 use crate::schedule::{PlannedRead, ReadKind, Schedule};
 use crate::scribe::Entry;
@@ -27,6 +27,8 @@ const OUTSTANDING_MAX: Duration = Duration::from_secs(2);
 const OUTSTANDING_READS_MIN: usize = 10_000;
 /// So many reads at most are begun before the lane turns to its answers.
 const TURN_READS_MAX: usize = 512;
+/// One in so many calls for proved balances reads whole accounts, so that held amounts are checked too.
+const CALLS_PER_WHOLE: usize = 64;
 
 /// One lane's part of the reads.
 pub(crate) struct Reader {
@@ -39,7 +41,7 @@ pub(crate) struct Reader {
 }
 
 enum Answer {
-    Balance { account: AccountId, floor: Height, read: Result<(Height, u64), Error> },
+    Balance { account: AccountId, floor: Height, read: Result<(Height, Reading), Error> },
     Status { payment: Payment, read: Result<Option<Status>, Error> },
 }
 
@@ -56,6 +58,8 @@ pub(crate) struct Results {
 struct UnderWay {
     calls: JoinSet<Call>,
     reads: usize,
+    /// How many calls for proved balances have been made.
+    proved_calls: usize,
 }
 
 struct Call {
@@ -120,20 +124,39 @@ impl Reader {
         due.sort_by_cached_key(group);
         under_way.reads += due.len();
         for reads in due.chunk_by(|one, next| group(one) == group(next)) {
-            let floor = (!reads[0].0.kind.is_status).then(|| self.floors.begin());
-            under_way.calls.spawn(call(self.client.clone(), reads.to_vec(), floor, self.start));
+            let ReadKind { is_status, is_proved } = reads[0].0.kind;
+            let floor = (!is_status).then(|| self.floors.begin());
+            let is_whole = is_proved && !is_status && under_way.proved_calls.is_multiple_of(CALLS_PER_WHOLE);
+            under_way.proved_calls += usize::from(is_proved && !is_status);
+            under_way.calls.spawn(call(self.client.clone(), reads.to_vec(), floor, is_whole, self.start));
         }
     }
 }
 
 /// Each read is proved, or on the word of the validator of the account's member.
-async fn call(client: Client, reads: Vec<Due>, floor: Option<Height>, start: Instant) -> Call {
+async fn call(
+    client: Client,
+    reads: Vec<Due>,
+    floor: Option<Height>,
+    is_whole: bool,
+    start: Instant,
+) -> Call {
     let (kind, sent) = (reads[0].0.kind, start.elapsed());
     let proofs = if kind.is_proved { Proofs::Checked } else { Proofs::Skipped };
     let times = |ended| reads.iter().map(move |(read, _)| ReadTimes { kind, due: read.due, sent, ended });
     let ended = if let Some(floor) = floor {
         let accounts = Vec::from_iter(reads.iter().map(|(read, _)| read.account));
-        let found = client.latest_balances(&accounts, proofs).await;
+        let found: Vec<_> = if is_whole {
+            match client.latest_accounts(&accounts).await {
+                Ok(read) => {
+                    read.accounts.iter().map(|&its| Ok((read.height, Reading::Whole(its.into())))).collect()
+                }
+                Err(error) => vec![Err(error); accounts.len()],
+            }
+        } else {
+            let found = client.latest_balances(&accounts, proofs).await.into_iter();
+            found.map(|read| read.map(|(height, balance)| (height, Reading::Spendable(balance)))).collect()
+        };
         let answers =
             accounts.into_iter().zip(found).map(|(account, read)| Answer::Balance { account, floor, read });
         times(start.elapsed()).zip(answers).collect()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use switchyard_client::Confirmation;
-use switchyard_types::*;
+use switchyard_types::{AccountId, Height, Outcome, Scope, SubmissionId, encode};
 
 /// For so long after its receipt, a payment may be asked about.
 const RECENT: Duration = Duration::from_secs(10);

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use switchyard_types::*;
+use switchyard_types::{LineRef, NetworkId, Operation, Outcome, ValidatorId, ValidatorSet};
 
 pub(crate) use self::reads::ReadTimes;
 pub use self::reads::Reads;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use switchyard_api::*;
-use switchyard_types::*;
+use switchyard_types::{Block, Entry, Height, Inclusion, Outcome, Receipt, encode};
 
 const CAUSES: [Cause; 6] =
     [Cause::Busy, Cause::Expired, Cause::Conflict, Cause::BadSignature, Cause::UnknownPayer, Cause::NotFound];

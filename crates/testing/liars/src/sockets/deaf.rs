@@ -4,7 +4,7 @@ use std::io;
 
 use switchyard_engine::wire::{Message, Request};
 use switchyard_transport::Link;
-use switchyard_types::*;
+use switchyard_types::{Digest, EpochNumber, Sequence};
 
 use super::{Misuse, keep_alive, send};
 

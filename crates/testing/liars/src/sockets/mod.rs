@@ -15,7 +15,7 @@ use switchyard_engine::wire::{Heartbeat, Message};
 use switchyard_lies::Cast;
 use switchyard_node::Config;
 use switchyard_transport::{Connection, Connector, Link, Options};
-use switchyard_types::*;
+use switchyard_types::{Build, EpochChain, Genesis, Time, encode};
 
 use crate::LiarError;
 

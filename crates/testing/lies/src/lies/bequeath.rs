@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use switchyard_engine::wire::Message;
 use switchyard_pbft::panel::{self, Seating};
-use switchyard_types::*;
+use switchyard_types::{
+    EpochNumber, Proposal, ProposalContent, ProposalId, Quorum, Round, SEAL, Sequence, Signature,
+    ValidatorId, ValidatorSet,
+};
 
 use super::Lie;
 use crate::pen::Pen;
@@ -14,8 +17,8 @@ use crate::pen::Pen;
 const GAP_MAX: usize = 12;
 const DELAY_MAX_MS: usize = 250;
 
-/// Names different heirs to two parts of the network, or an heir to one part only, and goes on proposing. The liars
-/// lend it their keys, and it completes every prepare quorum that it can, also on the chains of honest heirs.
+/// Names different transferees to two parts of the network, or a transferee to one part only, and goes on proposing. The liars
+/// lend it their keys, and it completes every prepare quorum that it can, also on the chains of honest transferees.
 #[derive(Default)]
 pub struct Bequeath {
     will: Option<Will>,
@@ -28,7 +31,7 @@ struct Will {
     sequence: Sequence,
     first_part: ValidatorSet,
     /// Whom the proposal names to the others, and to the first part.
-    heirs: [Option<ValidatorId>; 2],
+    transferees: [Option<ValidatorId>; 2],
     /// What each part has been shown in place of that proposal.
     shown: [Option<ProposalId>; 2],
     delay: Duration,
@@ -44,22 +47,23 @@ impl Will {
             view,
             sequence: Sequence(from.0 + pen.dice.below(GAP_MAX) as u64),
             first_part: order[..count].iter().copied().collect(),
-            heirs: [pen.dice.percent(50).then_some(rival), Some(order[0])],
+            transferees: [pen.dice.percent(50).then_some(rival), Some(order[0])],
             shown: [None; 2],
             delay: Duration::from_millis(delay_ms as u64),
         }
     }
 
-    /// What `peer` gets in place of the `truth`. After the will itself, the liar claims that it is its own heir.
+    /// What `peer` gets in place of the `truth`. After the will itself, the liar claims that it is its own transferee.
     fn version(&mut self, pen: &Pen, peer: ValidatorId, truth: &Proposal) -> Option<Proposal> {
         let part = usize::from(self.first_part.contains(peer));
-        let (heir, seating) = (self.heirs[part]?, Seating::read(&truth.memo, pen.cast.committee)?);
-        let naming = |heir, parent| {
-            let memo = Seating { heir: Some(heir), ..seating }.memo();
+        let (transferee, seating) =
+            (self.transferees[part]?, Seating::read(&truth.memo, pen.cast.committee)?);
+        let naming = |transferee, parent| {
+            let memo = Seating { transferee: Some(transferee), ..seating }.memo();
             Proposal::new(ProposalContent { parent, memo, ..(**truth).clone() })
         };
         match truth.sequence.0.checked_sub(self.sequence.0)? {
-            0 => Some(naming(heir, truth.parent)).inspect(|its| self.shown[part] = Some(its.id())),
+            0 => Some(naming(transferee, truth.parent)).inspect(|its| self.shown[part] = Some(its.id())),
             _ => Some(naming(pen.cast.me, self.shown[part]?)),
         }
     }
@@ -87,9 +91,9 @@ impl Lie for Bequeath {
 
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
         let Message::Note { epoch, note, .. } = &message else { return pen.send(to, &message) };
-        let has_heirs =
+        let has_transferees =
             [switchyard_pbft::PROTOCOL.name, panel::PROTOCOL.name].contains(&&*pen.epoch.config.protocol);
-        let Some(truth) = note.proposals.first().filter(|its| has_heirs && its.proposer == pen.cast.me)
+        let Some(truth) = note.proposals.first().filter(|its| has_transferees && its.proposer == pen.cast.me)
         else {
             return pen.send(to, &message);
         };

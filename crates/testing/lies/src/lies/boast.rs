@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use switchyard_engine::wire::{Heartbeat, Message, Overdue, Position};
-use switchyard_types::*;
+use switchyard_types::{Attestation, BatchId, BatchRef, Height, Sequence, ValidatorId};
 
 use super::Lie;
 use crate::pen::Pen;

@@ -1,7 +1,7 @@
 //! Never proposes the batches of its victims, nor helps others to see them as overdue.
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::ValidatorId;
 
 use super::Lie;
 use crate::pen::Pen;

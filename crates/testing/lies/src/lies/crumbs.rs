@@ -1,8 +1,8 @@
-//! Fills its parcels with batches of one byte, each of which takes many times that in memory.
+//! Fills its payloads with batches of one byte, each of which takes many times that in memory.
 
-use switchyard_engine::Deal;
-use switchyard_engine::wire::{LadenNote, Message, Parcel, Piece};
-use switchyard_types::*;
+use switchyard_engine::Dispersal;
+use switchyard_engine::wire::{LadenNote, Message, Payload, Shard};
+use switchyard_types::Batch;
 
 use super::Lie;
 use crate::pen::Pen;
@@ -12,14 +12,17 @@ const CRUMBS: usize = 40_000;
 pub struct Crumbs;
 
 impl Lie for Crumbs {
-    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
-        let Parcel::Note(truth) = &deal.parcel else { return false };
+    fn disperse(&mut self, pen: &mut Pen, dispersal: &Dispersal) -> bool {
+        let Payload::Note(truth) = &dispersal.payload else { return false };
         let crumb = Batch::new(vec![7].into()).expect("a batch may have one byte");
-        let parcel = Parcel::Note(LadenNote { batches: vec![crumb; CRUMBS], ..truth.clone() });
-        let contents = parcel.contents(pen.now, &mut Default::default());
-        let deal = Deal { pieces: Piece::cut(&pen.network, &pen.key, deal.label, contents), ..deal.clone() };
-        for (dealer, frame) in deal.sends() {
-            pen.send(&[dealer], &Message::decode(frame).expect("it has just been encoded"));
+        let payload = Payload::Note(LadenNote { batches: vec![crumb; CRUMBS], ..truth.clone() });
+        let contents = payload.contents(pen.now, &mut Default::default());
+        let dispersal = Dispersal {
+            shards: Shard::cut(&pen.network, &pen.key, dispersal.label, contents),
+            ..dispersal.clone()
+        };
+        for (disperser, frame) in dispersal.sends() {
+            pen.send(&[disperser], &Message::decode(frame).expect("it has just been encoded"));
         }
         true
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Action, MemberOrder, Rejoin, SecretKey, TestKey};
 
 use super::{Lie, Metronome};
 use crate::pen::Pen;

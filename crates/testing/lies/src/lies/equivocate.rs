@@ -1,7 +1,7 @@
 //! Keeps up two chains. Half the honest validators see rival proposals and votes, and one sees both votes.
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::{Digest, ValidatorId};
 
 use super::Lie;
 use super::rivals::Rivals;

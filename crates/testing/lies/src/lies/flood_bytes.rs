@@ -3,7 +3,7 @@
 //! Among them are well-signed batches that no other validator gets, and that pay nobody.
 
 use switchyard_engine::wire::{BatchNumber, Message};
-use switchyard_types::limits::*;
+use switchyard_types::limits::{BATCH_BYTES_MAX, SUBMISSION_TRANSFERS_MAX};
 
 use super::Lie;
 use crate::pen::Pen;

@@ -2,7 +2,7 @@
 //! second, to each honest validator. It breaks no rule, so it is never convicted.
 
 use switchyard_engine::wire::{Message, WireNote};
-use switchyard_types::*;
+use switchyard_types::{Claim, EpochNumber, Round, SEAL, Sequence, Slot, Statement};
 
 use super::Lie;
 use crate::pen::{Ballot, Pen};

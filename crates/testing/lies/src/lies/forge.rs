@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use switchyard_engine::wire::{Lane, Message, WireNote};
-use switchyard_types::*;
+use switchyard_types::{Certificate, Quorum, SEAL, Signature, Statement, ValidatorId, Vote};
 
 use super::Lie;
-use crate::pen::{Ballot, Letter, Pen};
+use crate::pen::{Ballot, Envelope, Pen};
 
 const OVERHEARD_KEPT: usize = 1024;
 
@@ -95,6 +95,6 @@ impl Lie for Forge {
         if self.turn.is_multiple_of(25) {
             frame.truncate(1 + pen.dice.below(frame.len() - 1));
         }
-        pen.post(Duration::ZERO, Letter { to: pen.honest(), lane: Lane::Votes, frame });
+        pen.post(Duration::ZERO, Envelope { to: pen.honest(), lane: Lane::Votes, frame });
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::ValidatorId;
 
 use super::Lie;
 use crate::pen::Pen;

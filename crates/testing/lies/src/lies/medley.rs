@@ -3,9 +3,9 @@
 use std::mem;
 use std::time::Duration;
 
-use switchyard_engine::Deal;
+use switchyard_engine::Dispersal;
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::ValidatorId;
 
 use super::Lie;
 use crate::pen::{Draft, Pen};
@@ -48,8 +48,8 @@ impl Lie for Medley {
         pen.drafts.splice(..0, finished);
     }
 
-    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
-        self.0.iter_mut().any(|lie| lie.deal(pen, deal))
+    fn disperse(&mut self, pen: &mut Pen, dispersal: &Dispersal) -> bool {
+        self.0.iter_mut().any(|lie| lie.disperse(pen, dispersal))
     }
 
     fn tick(&mut self, pen: &mut Pen) {
@@ -80,8 +80,8 @@ impl Lie for Scheme {
         self.moves.say(pen, to, message);
     }
 
-    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
-        self.moves.deal(pen, deal)
+    fn disperse(&mut self, pen: &mut Pen, dispersal: &Dispersal) -> bool {
+        self.moves.disperse(pen, dispersal)
     }
 
     fn tick(&mut self, pen: &mut Pen) {

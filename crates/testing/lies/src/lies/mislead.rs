@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::{Batch, Proposal, ProposalContent, ValidatorId};
 
 use super::Lie;
 use crate::pen::Pen;

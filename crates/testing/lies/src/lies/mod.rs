@@ -20,9 +20,9 @@ mod nearby;
 mod pad;
 mod panel;
 mod parrot;
-mod pieces;
 mod relay;
 mod rivals;
+mod shards;
 mod shy;
 mod silent;
 mod slow;
@@ -55,14 +55,14 @@ pub use nearby::Nearby;
 pub use pad::Pad;
 pub use panel::{Gerrymander, WithholdPrepares};
 pub use parrot::Parrot;
-pub use pieces::{Beg, Echo, FalsePlan, Flatten, Misdeal, ShortDeal};
 pub use relay::{DeadRelay, FickleRelay, ForgingRelay, LateRelay, SelectiveRelay, TricklingRelay};
+pub use shards::{Beg, Echo, FalsePlan, Flatten, Misdeal, ShortDeal};
 pub use shy::Shy;
 pub use silent::Silent;
 pub use slow::Slow;
 pub use snapshots::{FeignPruning, Unseal};
 pub use strangers::Strangers;
-use switchyard_engine::Deal;
+use switchyard_engine::Dispersal;
 use switchyard_engine::wire::Message;
 use switchyard_types::{Time, ValidatorId};
 pub use turncoat::Turncoat;
@@ -90,8 +90,8 @@ pub trait Lie: Send {
         pen.send(to, &message);
     }
 
-    /// True if it has sent something in place of the liar's own parcel. If not, [`Self::say`] gets its messages.
-    fn deal(&mut self, _pen: &mut Pen, _deal: &Deal) -> bool {
+    /// True if it has sent something in place of the liar's own payload. If not, [`Self::say`] gets its messages.
+    fn disperse(&mut self, _pen: &mut Pen, _dispersal: &Dispersal) -> bool {
         false
     }
 

@@ -1,7 +1,7 @@
 //! Looks healthy, and never proposes, votes or answers a request.
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::ValidatorId;
 
 use super::Lie;
 use crate::pen::Pen;

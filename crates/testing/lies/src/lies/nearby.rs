@@ -1,7 +1,7 @@
 //! Claims to be next to everybody, so as to be asked to lead.
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::ValidatorId;
 
 use super::Lie;
 use crate::pen::Pen;

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use switchyard_engine::wire::{Message, WireNote};
-use switchyard_types::*;
+use switchyard_types::{
+    Batch, BatchRef, EpochNumber, Proposal, ProposalContent, Quorum, SEAL, Sequence, ValidatorId,
+};
 
 use super::{Lie, Metronome};
 use crate::pen::Pen;
@@ -13,8 +15,8 @@ const GAP: Duration = Duration::from_millis(35);
 const FILLER_TRANSFERS: usize = 300;
 const REPEATS: usize = 120;
 /// Only the liars' small batches are proposed, among which are those that end epochs.
-const ERRAND_BYTES_MAX: u32 = 1 << 10;
-const ERRANDS_MAX: usize = 16;
+const SMALL_BATCH_BYTES_MAX: u32 = 1 << 10;
+const SMALL_BATCHES_MAX: usize = 16;
 /// It proposes no further than this beyond the last seal that it has heard.
 const PIPELINE_MAX: u64 = 6;
 
@@ -24,7 +26,7 @@ pub struct Pad {
     tip: Option<(EpochNumber, WireNote)>,
     sealed: Sequence,
     filler: Option<Batch>,
-    errands: Vec<Batch>,
+    small_batches: Vec<Batch>,
     proposals: Metronome,
 }
 
@@ -33,10 +35,10 @@ impl Lie for Pad {
         match message {
             Message::Batch(batch, _)
                 if !pen.cast.honest.contains(from)
-                    && batch.id().bytes <= ERRAND_BYTES_MAX
-                    && self.errands.len() < ERRANDS_MAX =>
+                    && batch.id().bytes <= SMALL_BATCH_BYTES_MAX
+                    && self.small_batches.len() < SMALL_BATCHES_MAX =>
             {
-                self.errands.push(batch.clone())
+                self.small_batches.push(batch.clone())
             }
             Message::Vote { statement, .. } | Message::Quorum { quorum: Quorum { statement, .. }, .. }
                 if statement.slot.kind == SEAL =>
@@ -74,9 +76,9 @@ impl Lie for Pad {
         {
             return;
         }
-        self.errands.extend(pen.offered.take().filter(|own| own.id().bytes <= ERRAND_BYTES_MAX));
+        self.small_batches.extend(pen.offered.take().filter(|own| own.id().bytes <= SMALL_BATCH_BYTES_MAX));
         let filler = self.filler.get_or_insert_with(|| pen.junk(FILLER_TRANSFERS)).clone();
-        let named = std::iter::repeat_n(&filler, REPEATS).chain(&self.errands);
+        let named = std::iter::repeat_n(&filler, REPEATS).chain(&self.small_batches);
         let next = Proposal::new(ProposalContent {
             parent: tip.id(),
             sequence: tip.sequence.next(),
@@ -86,7 +88,7 @@ impl Lie for Pad {
         });
         *note = WireNote { body: note.body.clone(), proposals: vec![next], ..WireNote::default() };
         let everybody = pen.others();
-        self.errands.drain(..).chain([filler]).for_each(|batch| pen.offer(&everybody, batch));
+        self.small_batches.drain(..).chain([filler]).for_each(|batch| pen.offer(&everybody, batch));
         pen.send(&everybody, &Message::Note { epoch: *epoch, note: note.clone(), mark: None });
     }
 }

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use switchyard_engine::wire::{Message, WireNote};
 use switchyard_pbft::panel::Seating;
-use switchyard_types::*;
+use switchyard_types::{
+    Claim, EpochNumber, Proposal, ProposalContent, ProposalId, Quorum, Round, SEAL, Sequence, Signature,
+    Statement, Time, Timestamp, ValidatorId, ValidatorSet, Vote,
+};
 
 use super::Lie;
 use crate::pen::Pen;
@@ -74,7 +77,7 @@ impl Reign {
         for (side, branch) in self.branches.iter_mut().enumerate() {
             let own = packed_panel(pen, &branch.audience);
             let seating = Seating {
-                heir: None,
+                transferee: None,
                 panel: if may_cheat { own } else { branch.panel },
                 handover: hands_over.then_some(own),
             };

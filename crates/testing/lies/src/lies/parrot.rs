@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use switchyard_engine::wire::{Message, WireNote};
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, Quorum, Signature, Statement, ValidatorId, Vote, encode};
 
 use super::Lie;
 use crate::pen::Pen;

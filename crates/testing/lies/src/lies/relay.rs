@@ -3,24 +3,24 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use switchyard_engine::wire::{Message, Piece};
-use switchyard_types::*;
+use switchyard_engine::wire::{Message, Shard};
+use switchyard_types::{Claim, Quorum, ValidatorId};
 
 use super::Lie;
 use crate::Dice;
 use crate::pen::Pen;
 
-/// Well under the share of its pieces for which a relay is benched.
+/// Well under the share of its shards for which a relay is benched.
 const MISSED_PERCENT: u32 = 30;
 const DELAY_MAX: Duration = Duration::from_millis(150);
-/// Two such hops stay just within the time after which a missing piece counts against its relays.
+/// Two such hops stay just within the time after which a missing shard counts against its relays.
 const LATENESS: Duration = Duration::from_millis(35);
 const TRICKLE: Duration = Duration::from_millis(80);
-const PIECES_KEPT: usize = 256;
+const SHARDS_KEPT: usize = 256;
 
-/// Whether the liar only passes this on. Its own parcels have been opened by now.
+/// Whether the liar only passes this on. Its own payloads have been opened by now.
 fn is_relayed(message: &Message) -> bool {
-    matches!(message, Message::Piece(_) | Message::Quorum { .. })
+    matches!(message, Message::Shard(_) | Message::Quorum { .. })
 }
 
 /// Passes nothing on.
@@ -81,13 +81,13 @@ impl Lie for LateRelay {
     }
 }
 
-/// Spaces out the pieces of a parcel, for as long as each peer may be waiting for more.
+/// Spaces out the shards of a payload, for as long as each peer may be waiting for more.
 pub struct TricklingRelay;
 
 impl Lie for TricklingRelay {
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
         let delay =
-            if matches!(message, Message::Piece(_)) { pen.dice.up_to(TRICKLE) } else { Duration::ZERO };
+            if matches!(message, Message::Shard(_)) { pen.dice.up_to(TRICKLE) } else { Duration::ZERO };
         pen.send_after(delay, to, &message);
     }
 }
@@ -96,28 +96,28 @@ impl Lie for TricklingRelay {
 #[derive(Default)]
 pub struct ForgingRelay {
     /// Oldest first.
-    passed: VecDeque<Piece>,
+    passed: VecDeque<Shard>,
 }
 
 impl ForgingRelay {
-    fn forge_piece(&mut self, pen: &mut Pen, piece: &mut Piece) {
-        if self.passed.back() != Some(piece) {
-            self.passed.push_back(piece.clone());
+    fn forge_shard(&mut self, pen: &mut Pen, shard: &mut Shard) {
+        if self.passed.back() != Some(shard) {
+            self.passed.push_back(shard.clone());
         }
-        let old = if self.passed.len() > PIECES_KEPT {
+        let old = if self.passed.len() > SHARDS_KEPT {
             self.passed.pop_front()
         } else {
             self.passed.front().cloned()
         };
         let old = old.expect("one has just been added");
         match pen.dice.below(7) {
-            0 => *piece = old,
-            1 => piece.data = old.data,
-            2 => piece.label.serial += pen.dice.pick(&[1, 1_000_000]),
-            3 => piece.label.author = ValidatorId(pen.dice.pick(&[0, 1, pen.cast.me.0, u16::MAX])),
-            4 => piece.index ^= 1,
-            5 => piece.signature = old.signature,
-            _ => piece.size = pen.dice.pick(&[0, piece.size - 1, u32::MAX]),
+            0 => *shard = old,
+            1 => shard.data = old.data,
+            2 => shard.label.serial += pen.dice.pick(&[1, 1_000_000]),
+            3 => shard.label.author = ValidatorId(pen.dice.pick(&[0, 1, pen.cast.me.0, u16::MAX])),
+            4 => shard.index ^= 1,
+            5 => shard.signature = old.signature,
+            _ => shard.size = pen.dice.pick(&[0, shard.size - 1, u32::MAX]),
         }
     }
 }
@@ -140,7 +140,7 @@ impl Lie for ForgingRelay {
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], truth: Message) {
         let mut lie = truth.clone();
         match &mut lie {
-            Message::Piece(piece) => self.forge_piece(pen, piece),
+            Message::Shard(shard) => self.forge_shard(pen, shard),
             Message::Quorum { quorum, .. } => forge_quorum(pen, quorum),
             _ => return pen.send(to, &truth),
         }

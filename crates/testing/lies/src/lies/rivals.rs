@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::{Proposal, ProposalContent, ProposalId};
 
 use crate::pen::{Ballot, Pen};
 

@@ -1,7 +1,7 @@
 //! Does everything but propose, so that nothing marks it out before its turn.
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::ValidatorId;
 
 use super::Lie;
 use crate::pen::Pen;

@@ -1,7 +1,7 @@
 //! Keeps its links up and takes its clients' submissions, and neither speaks nor listens.
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::ValidatorId;
 
 use super::Lie;
 use crate::pen::Pen;

@@ -1,7 +1,7 @@
 //! Lies about snapshots.
 
 use switchyard_engine::wire::{Message, Offer};
-use switchyard_types::*;
+use switchyard_types::{SEAL, ValidatorId, encode};
 
 use super::Lie;
 use crate::pen::Pen;

@@ -3,7 +3,7 @@
 use switchyard_engine::wire::Message;
 use switchyard_pbft::panel::{PROTOCOL, Seating};
 use switchyard_types::limits::VALIDATORS_MAX;
-use switchyard_types::*;
+use switchyard_types::{Proposal, ProposalContent, ValidatorId};
 
 use super::Lie;
 use crate::pen::Pen;

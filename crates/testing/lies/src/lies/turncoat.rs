@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_engine::wire::{Message, WireNote};
-use switchyard_types::*;
+use switchyard_types::{
+    Epoch, FaultModel, Proposal, ProposalContent, ProposalId, Round, SEAL, Sequence, ValidatorId,
+};
 
 use super::{Lie, Metronome};
 use crate::pen::Pen;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use switchyard_engine::wire::{Heartbeat, Message, Overdue};
-use switchyard_types::*;
+use switchyard_types::{BatchRef, ValidatorId, ValidatorSet};
 
 use super::{Lie, Metronome};
 use crate::pen::Pen;

@@ -1,7 +1,7 @@
 //! Asks to replace every honest leader, so that as few honest doubts as possible are enough.
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::ValidatorId;
 
 use super::Lie;
 use crate::pen::Pen;

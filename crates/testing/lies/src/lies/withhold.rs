@@ -1,11 +1,11 @@
 //! Keeps its clients' batches from some validators, and answers no request for any batch.
 
-use switchyard_engine::Deal;
-use switchyard_engine::wire::{Message, Parcel};
-use switchyard_types::*;
+use switchyard_engine::Dispersal;
+use switchyard_engine::wire::{Message, Payload};
+use switchyard_types::ValidatorId;
 
 use super::Lie;
-use super::pieces::hand_out;
+use super::shards::hand_out;
 use crate::pen::Pen;
 
 #[derive(PartialEq)]
@@ -28,13 +28,14 @@ impl Lie for Withhold {
         }
     }
 
-    /// A leader that gets the pieces of a batch takes it that everybody does.
-    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
-        let (Self::FromFollowers, Parcel::Batch(..), Some(leader)) = (self, &deal.parcel, pen.leader) else {
+    /// A leader that gets the shards of a batch takes it that everybody does.
+    fn disperse(&mut self, pen: &mut Pen, dispersal: &Dispersal) -> bool {
+        let (Self::FromFollowers, Payload::Batch(..), Some(leader)) = (self, &dispersal.payload, pen.leader)
+        else {
             return false;
         };
         if leader != pen.cast.me {
-            hand_out(pen, deal.pieces.iter().map(|frame| (leader, frame)));
+            hand_out(pen, dispersal.shards.iter().map(|frame| (leader, frame)));
         }
         true
     }

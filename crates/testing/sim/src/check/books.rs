@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, Block, Entry, Genesis, Height, HoldId, LineRef, NetworkId, Outcome, PublicKey, Scope,
+    Submission, SubmissionId, Transfer,
+};
 
 use super::money::Money;
 use super::{Funds, Violation};

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Claim, Digest, EpochChain, EpochNumber, Genesis, Handoff, Header, Height, Proposal, ProposalId, Round,
+    Sequence, Slot, Statement,
+};
 
 use super::Violation;
 

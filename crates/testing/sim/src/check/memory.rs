@@ -20,7 +20,7 @@ pub fn check_buffers(
             "manifests" => manifests_bytes_max(switchyard_types::Committee::new(validators)),
             "pinned" => PINNED_OR_UNWRITTEN_BYTES_MAX,
             "proposals" => PROPOSALS_BYTES_MAX,
-            "pieces" => ALL_PIECES_BYTES_MAX + budget.more_pieces_bytes + PIECES_EARLY_BYTES_MAX,
+            "pieces" => ALL_SHARDS_BYTES_MAX + budget.more_shards_bytes + SHARDS_EARLY_BYTES_MAX,
             "serving" => SERVING_BYTES_MAX + validators * REQUESTS_BYTES_PER_PEER_MAX,
             _ => validators * PEER_MESSAGES_BYTES_MAX,
         };

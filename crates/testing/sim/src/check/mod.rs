@@ -16,7 +16,10 @@ pub(crate) use memory::check_buffers;
 pub use money::Funds;
 pub(crate) use saved::Saved;
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::{
+    Account, Certificate, Claim, Commit, EpochNumber, FaultModel, FormatVersion, Genesis, ProofError,
+    ProposalId, Quorum, Record, SEAL, Slot, Statement, ValidatorId, ValidatorSet, Vote,
+};
 pub use violation::Violation;
 
 pub struct Witness {

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use switchyard_types::*;
+use switchyard_types::{
+    Account, AccountId, Action, Content, Deal, DealId, Digest, HoldId, LineRef, MemberOrder, Operation,
+    Outcome, Timestamp, Transfer, ValidatorId, ValidatorSet,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Funds {

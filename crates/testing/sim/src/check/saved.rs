@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use switchyard_engine::high_water_of;
-use switchyard_types::*;
+use switchyard_types::{
+    Checkpoint, Claim, EpochNumber, Height, Mark, ProposalId, Record, Recovered, SEAL, Sequence, Statement,
+};
 
 use super::Violation;
 

@@ -1,6 +1,9 @@
 //! Every way in which a run can fail, other than a panic or a stall.
 
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Digest, EpochNumber, Height, Outcome, ProofError, ProposalId, Round, Sequence, Statement,
+    SubmissionId, ValidatorId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use switchyard_types::*;
+use switchyard_types::{Batch, BatchId, NetworkId, Verified};
 
 /// Good verdicts hold their batches, so all is forgotten at this much.
 const BYTES_MAX: usize = 64 << 20;

@@ -4,8 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use switchyard_engine::{Input, ReadQuestion, ReadVerdict};
-use switchyard_types::limits::*;
-use switchyard_types::*;
+use switchyard_types::limits::{
+    BLOCK_TRANSFERS_MAX, ID_LATE_MAX, REFERENCE_BYTES_MAX, SUBMISSION_TRANSFERS_MAX,
+};
+use switchyard_types::{
+    AccountId, Action, Activation, After, Approvable, Approved, Content, Digest, FreshnessProof, Generation,
+    Height, Line, MemberOrder, Motion, Nonce, Rejoin, Scope, SecretKey, Submission, SubmissionId, Switch,
+    TestKey, TestNetwork, Threshold, Time, Transfer, encode,
+};
 
 use super::{ACCOUNTS, Cluster, Event, MachineId, OPENING_BALANCE, protocol};
 use crate::{Detail, Violation};
@@ -43,7 +49,7 @@ pub(super) struct Clients {
     refused: BTreeSet<SubmissionId>,
     reads: u64,
     answers: BTreeMap<Read, Answer>,
-    /// The last read for which a chain was proved only to stand.
+    /// The last read for which a chain was proved only to be canonical.
     stood: Option<Read>,
 }
 
@@ -80,7 +86,7 @@ impl Cluster {
     }
 
     /// Expects one payment to `machine` to be committed on all of `everywhere`. It is offered again only
-    /// while it is refused at the door, so whatever is lost after that must be repaired by the validators.
+    /// while it is refused at admission, so whatever is lost after that must be repaired by the validators.
     #[track_caller]
     pub fn settle(&mut self, machine: MachineId, everywhere: &[MachineId], limit: Duration) -> Submission {
         let end = self.now() + limit;
@@ -93,6 +99,7 @@ impl Cluster {
             self.expect(&format!("{machine} takes submissions"), end - self.now(), |cluster| {
                 cluster.takes_submissions(machine)
             });
+            let submitted = self.now();
             self.submit(machine, &payment);
             let over =
                 |cluster: &Self| committed(cluster) || cluster.clients.refused.contains(&payment.content.id);
@@ -104,10 +111,15 @@ impl Cluster {
             if !self.take_refusal(&payment) {
                 return payment;
             }
+            // A full admission queue refuses at once, and would do so for ever at the same instant.
+            if self.now() == submitted {
+                assert!(submitted < end, "{machine} has refused a payment for {limit:?}");
+                self.run_for(Duration::from_millis(1));
+            }
         }
     }
 
-    /// Ends the suspension after a loss, if there is one, by orders to `machine`.
+    /// Ends the suspension after a rollback, if there is one, by orders to `machine`.
     #[track_caller]
     pub fn resume_members(&mut self, machine: MachineId, limit: Duration) {
         let (members, end) = (self.epoch().committee(), self.now() + limit);
@@ -127,7 +139,7 @@ impl Cluster {
         self.clients.refused.insert(id);
     }
 
-    /// Whether the submission has been refused at the door since this was last asked.
+    /// Whether the submission has been refused at admission since this was last asked.
     pub fn take_refusal(&mut self, submission: &Submission) -> bool {
         self.clients.refused.remove(&submission.content.id)
     }
@@ -253,7 +265,7 @@ impl Cluster {
     }
 
     /// Whether `machine` can prove within a second that no recovery has given up its chain. Nothing else may be reading.
-    pub fn proves_standing(&mut self, machine: MachineId) -> bool {
+    pub fn proves_canonical(&mut self, machine: MachineId) -> bool {
         self.clients.reads += 1;
         let read = Read(self.clients.reads);
         self.give(
@@ -278,7 +290,7 @@ impl Cluster {
 
     pub(super) fn settle_reads(&mut self, machine: MachineId, token: u64, verdict: ReadVerdict) {
         let height = match verdict {
-            ReadVerdict::Stands(_) => {
+            ReadVerdict::Canonical(_) => {
                 self.clients.stood = Some(Read(token));
                 return;
             }

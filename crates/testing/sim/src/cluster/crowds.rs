@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use switchyard_engine::{ByCause, Counters};
 use switchyard_types::link::Lane;
-use switchyard_types::*;
+use switchyard_types::{Fate, Submission, Time, encode};
 
 use super::failover::Failover;
 use super::gateway::Sent;
@@ -24,7 +24,7 @@ pub struct Crowd {
     pub transfers_per_payment: usize,
     /// Each transfer has a tag and a digest.
     pub is_tagged: bool,
-    /// A payment that is refused at the door, or whose validator is lost, goes to a stand-in. Otherwise it is given up.
+    /// A payment that is refused at admission, or whose validator is lost, goes to a failover validator. Otherwise it is given up.
     pub fails_over: bool,
     /// The real client's core sends its payments, one for each of the machines. It heeds credit, and fails over by itself.
     pub runs_client: bool,
@@ -69,7 +69,7 @@ pub struct Tally {
     pub offered: u64,
     /// In a block, whatever their outcome there.
     pub committed: u64,
-    /// At the door, or by the ledger.
+    /// In the admission queue, or by the ledger.
     pub refused: u64,
     /// Sent again by the real client.
     pub copies: u64,
@@ -81,7 +81,7 @@ pub struct Tally {
 pub struct Usage {
     pub processor_time: Duration,
     /// Of the uplinks.
-    pub line_time: Duration,
+    pub uplink_time: Duration,
     /// Of frames that were sent, without the packets' headers.
     pub bytes_by_lane: [u64; Lane::ALL.len()],
     /// For want of room in the queue to their peer.

@@ -1,4 +1,4 @@
-//! Where a crowd that fails over sends its payments. It is a model of release 0.8.0's rules for stand-ins, which copies
+//! Where a crowd that fails over sends its payments. It is a model of release 0.8.0's rules for failover validators, which copies
 //! nothing that is merely slow, and has no limit on its retries.
 
 use std::collections::BTreeMap;
@@ -53,7 +53,7 @@ impl Failover {
             cluster.machines[machine]
                 .process
                 .as_ref()
-                .is_some_and(|its| its.gateway.door.room().is_none() || its.engine.is_slow())
+                .is_some_and(|its| its.gateway.admission_queue.room().is_none() || its.engine.is_slow())
         };
         let unwell =
             cluster.everyone().into_iter().filter(|&machine| is_gone(machine) || turns_away(machine));
@@ -63,15 +63,15 @@ impl Failover {
         let refused = self.refused.extract_if(.., |(due, ..)| *due <= now).map(|(_, by, began)| (by, began));
         let due =
             Vec::from_iter(lost.flat_map(|(key, count)| std::iter::repeat_n(key, count)).chain(refused));
-        due.into_iter().map(|(failed, began)| (self.stand_in(cluster, failed), began)).collect()
+        due.into_iter().map(|(failed, began)| (self.failover(cluster, failed), began)).collect()
     }
 
     /// For a new payment of the member whose validator is `home`.
     pub fn choose(&self, cluster: &Cluster, home: MachineId) -> MachineId {
-        if self.unwell.contains_key(&home) { self.stand_in(cluster, home) } else { home }
+        if self.unwell.contains_key(&home) { self.failover(cluster, home) } else { home }
     }
 
-    fn stand_in(&self, cluster: &Cluster, absent: MachineId) -> MachineId {
+    fn failover(&self, cluster: &Cluster, absent: MachineId) -> MachineId {
         let in_turn = (absent + 1..cluster.setup.validators).chain(0..absent);
         let well = in_turn.filter(|machine| !self.unwell.contains_key(machine));
         well.min_by_key(|&machine| cluster.network.round_trip(absent, machine).as_millis() / 10)

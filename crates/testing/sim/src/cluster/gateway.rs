@@ -1,6 +1,6 @@
-//! What the gateway's threads do around the production [`Door`]: they admit, cut batches, and answer.
+//! What the gateway's threads do around the production [`AdmissionQueue`]: they admit, cut batches, and answer.
 //!
-//! On unlimited hardware the door is told of unlimited room, so that a scenario decides what its engines are given.
+//! On unlimited hardware the admission queue is told of unlimited room, so that a scenario decides what its engines are given.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -9,10 +9,13 @@ use std::time::Instant;
 
 use switchyard_dispatch::{Answer, Signs, Verdict};
 use switchyard_door::{
-    Charge, Credit, Cut, Door, PULSE_INTERVAL, Queued, ROOM_POLL_INTERVAL, StreamId, Visitor,
+    AdmissionQueue, Credit, Cut, PULSE_INTERVAL, Queued, ROOM_POLL_INTERVAL, StreamId, Visitor,
 };
 use switchyard_engine::{DropReason, Input, Room};
-use switchyard_types::*;
+use switchyard_limits::Charge;
+use switchyard_types::{
+    After, Batch, BatchId, Commit, Fate, Height, Step, Submission, SubmissionId, Time, Verified, encode,
+};
 
 use super::programs::{Reply, verdict};
 use super::{Cluster, CrowdId, Job, MachineId};
@@ -21,12 +24,12 @@ use crate::hardware::Thread;
 use crate::trace::Brief;
 
 pub(super) const UNLIMITED: Room =
-    Room { bytes: usize::MAX, window_bytes: usize::MAX, line_bytes: usize::MAX };
+    Room { bytes: usize::MAX, window_bytes: usize::MAX, uplink_bytes: usize::MAX };
 
 pub(super) struct Gateway {
-    pub door: Door<Ticket>,
+    pub admission_queue: AdmissionQueue<Ticket>,
     pub is_draining: bool,
-    /// Stands for time zero. The door only compares times, so its value changes nothing.
+    /// Stands for time zero. The admission queue only compares times, so its value changes nothing.
     origin: Instant,
     streams: BTreeMap<Option<(CrowdId, usize)>, Connection>,
     /// No batch leaves before this unless it is full.
@@ -51,9 +54,9 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(door: &Door<Ticket>, has_credit: bool) -> Self {
-        let visitor = door.new_visitor();
-        let stream = if has_credit { door.new_stream_with_credit() } else { visitor.calls };
+    fn new(admission_queue: &AdmissionQueue<Ticket>, has_credit: bool) -> Self {
+        let visitor = admission_queue.new_visitor();
+        let stream = if has_credit { admission_queue.new_stream_with_credit() } else { visitor.calls };
         Self {
             visitor,
             stream,
@@ -114,7 +117,7 @@ impl Gateway {
     pub fn new(clients_bytes: usize) -> Self {
         let (streams, pending, out_of_order) = Default::default();
         Self {
-            door: Door::new(clients_bytes),
+            admission_queue: AdmissionQueue::new(clients_bytes),
             is_draining: false,
             origin: Instant::now(),
             streams,
@@ -126,7 +129,7 @@ impl Gateway {
     }
 
     pub fn owes_answer(&self) -> bool {
-        !self.pending.is_empty() || !self.door.is_empty()
+        !self.pending.is_empty() || !self.admission_queue.is_empty()
     }
 
     fn answer(&mut self, sent: &Sent, verdict: Verdict) {
@@ -141,7 +144,9 @@ impl Gateway {
     }
 
     fn is_due(&self, now: Time) -> bool {
-        now >= self.rests_until && !self.door.is_empty() && (now >= self.due || self.door.has_full_batch())
+        now >= self.rests_until
+            && !self.admission_queue.is_empty()
+            && (now >= self.due || self.admission_queue.has_full_batch())
     }
 }
 
@@ -160,21 +165,23 @@ impl Cluster {
         let (now, is_limited) = (self.now(), self.is_limited());
         let gateway = &mut self.process(machine).gateway;
         let (mut tickets, mut refused) = (Vec::new(), Vec::new());
-        let is_behind = gateway.door.room().is_none();
+        let is_behind = gateway.admission_queue.room().is_none();
         let now = gateway.instant(now);
         let has_credit = matches!(message.first(), Some(Sent::ByProgram { .. }));
-        let Connection { visitor, stream, credit, owed, .. } =
-            gateway.streams.entry(stream).or_insert_with(|| Connection::new(&gateway.door, has_credit));
+        let Connection { visitor, stream, credit, owed, .. } = gateway
+            .streams
+            .entry(stream)
+            .or_insert_with(|| Connection::new(&gateway.admission_queue, has_credit));
         *owed += message.len();
         let bytes = message.iter().map(Sent::bytes).sum();
-        let mut admission = gateway.door.admit(now, visitor, *stream, credit.as_mut(), bytes);
+        let mut admission = gateway.admission_queue.admit(now, visitor, *stream, credit.as_mut(), bytes);
         for sent in message {
             match admission.reserve(sent.bytes()).filter(|_| !is_behind) {
                 None if is_limited => refused.push(sent),
                 _held => tickets.push(Ticket { sent, _held }),
             }
         }
-        let unplaced = gateway.door.push(now, *stream, tickets);
+        let unplaced = gateway.admission_queue.push(now, *stream, tickets);
         refused
             .iter()
             .chain(unplaced.iter().map(|ticket| &ticket.sent))
@@ -184,16 +191,16 @@ impl Cluster {
     /// The next message to a program, if one is due.
     pub(super) fn reply(&mut self, machine: MachineId, stream: (CrowdId, usize)) -> Option<Reply> {
         let (now, process) = (self.now(), self.process(machine));
-        let Gateway { door, streams, is_draining, .. } = &mut process.gateway;
+        let Gateway { admission_queue, streams, is_draining, .. } = &mut process.gateway;
         let connection = streams.get_mut(&Some(stream))?;
         let (credit, is_owed) = (connection.credit.as_mut()?, connection.owed > 0);
-        door.grant(&connection.visitor, connection.stream, credit, is_owed);
+        admission_queue.grant(&connection.visitor, connection.stream, credit, is_owed);
         let is_due = connection.sent_at.is_none_or(|last| is_owed && now - last >= PULSE_INTERVAL);
         let is_pulse = connection.unsent.is_empty();
         (is_due || !is_pulse || credit.is_worth_telling()).then(|| {
             connection.sent_at = Some(now);
             let (is_slow, is_draining) = (process.engine.is_slow(), *is_draining);
-            let signs = Signs { credit: credit.tell(), is_pulse, is_slow, is_draining };
+            let signs = Signs { credit: credit.tell(), is_pulse, is_receiving: false, is_slow, is_draining };
             (signs, std::mem::take(&mut connection.unsent))
         })
     }
@@ -205,7 +212,8 @@ impl Cluster {
             Sent::ByCrowd { crowd, since, .. } => self.crowds[crowd.0].count_refusal(now, machine, since),
             Sent::ByProgram { .. } => {
                 let gateway = &mut self.process(machine).gateway;
-                gateway.answer(sent, gateway.door.room().map_or(Verdict::Behind, |_| Verdict::Busy));
+                gateway
+                    .answer(sent, gateway.admission_queue.room().map_or(Verdict::Behind, |_| Verdict::Busy));
             }
         }
     }
@@ -215,13 +223,13 @@ impl Cluster {
         while !self.is_busy(machine, Thread::Intake) && self.process(machine).gateway.is_due(now) {
             let gateway = &self.process(machine).gateway;
             if !is_limited {
-                gateway.door.set_intake(Ok(UNLIMITED));
+                gateway.admission_queue.set_intake(Ok(UNLIMITED));
             }
-            let Cut { runs, overdue, .. } = gateway.door.cut(gateway.instant(now));
+            let Cut { runs, overdue, .. } = gateway.admission_queue.cut(gateway.instant(now));
             overdue.iter().for_each(|ticket| self.refuse(machine, &ticket.sent));
             if runs.is_empty() {
                 self.process(machine).gateway.rests_until = now + ROOM_POLL_INTERVAL;
-                return self.schedule(machine, now + ROOM_POLL_INTERVAL, Job::Door);
+                return self.schedule(machine, now + ROOM_POLL_INTERVAL, Job::AdmissionQueue);
             }
             self.make_batch(machine, runs.into_iter().flatten().collect());
         }
@@ -248,12 +256,12 @@ impl Cluster {
             true => self.work_on(machine, Thread::Intake, &[batch], Job::Submit(checked)),
             false => self.hand_over(machine, checked),
         }
-        self.schedule(machine, due, Job::Door);
+        self.schedule(machine, due, Job::AdmissionQueue);
     }
 
     pub(super) fn hand_over(&mut self, machine: MachineId, batch: Verified<Batch>) {
         self.log(Detail::Events, format_args!("{machine} is given batch {}", Brief(&batch.id().digest)));
-        self.process(machine).gateway.door.use_room(batch.bytes().len());
+        self.process(machine).gateway.admission_queue.use_room(batch.bytes().len());
         if self.is_limited() {
             self.spread.begin(self.now(), batch.id());
         }
@@ -296,7 +304,7 @@ impl Cluster {
         }
     }
 
-    /// What was out of order goes back to the door once the submission that it comes after has been committed, or has
+    /// What was out of order goes back to the admission queue once the submission that it comes after has been committed, or has
     /// gone back itself.
     fn batch_again(&mut self, machine: MachineId, height: Height) {
         let process = self.machines[machine].process.as_mut().expect("only a running machine commits");
@@ -313,7 +321,7 @@ impl Cluster {
         }
         if !message.is_empty() {
             self.admit(machine, None, message);
-            self.schedule(machine, self.now(), Job::Door);
+            self.schedule(machine, self.now(), Job::AdmissionQueue);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{EngineStatus, Input, LedgerJob, Output, Phase, Recipient};
 use switchyard_replica::{DownloadInput, Served};
-use switchyard_types::*;
+use switchyard_types::{Commit, FaultModel, Record, Time};
 
 use super::{Cluster, Job, MachineId};
 use crate::check::check_buffers;
@@ -36,7 +36,7 @@ impl Cluster {
                 self.stop_if_dismissed(machine);
             }
             Job::Links => self.update_links(machine),
-            Job::Door => self.cut_batches(machine),
+            Job::AdmissionQueue => self.cut_batches(machine),
             Job::Submit(batch) => {
                 self.hand_over(machine, batch);
                 self.cut_batches(machine);
@@ -112,7 +112,7 @@ impl Cluster {
         let (now, is_greedy, process) = (self.now(), self.machines[machine].is_greedy, self.process(machine));
         if process.limited.is_some() {
             let heeded = |room| if is_greedy { super::gateway::UNLIMITED } else { room };
-            process.gateway.door.set_intake(process.engine.intake().map(heeded));
+            process.gateway.admission_queue.set_intake(process.engine.intake().map(heeded));
         }
         let deadline =
             if process.inbox.is_empty() { process.true_time(process.engine.deadline()) } else { now };
@@ -128,7 +128,7 @@ impl Cluster {
 
     fn carry_out(&mut self, machine: MachineId, output: Output) {
         match output {
-            Output::Deal(deal) => self.deal(machine, &deal),
+            Output::Dispersal(dispersal) => self.disperse(machine, &dispersal),
             Output::Send { to, lane, frame } => self.send(machine, to, lane, frame),
             Output::Check { job, batches } if self.is_limited() => {
                 if self.is_honest(machine) {
@@ -185,7 +185,7 @@ impl Cluster {
                 self.run_download(machine, DownloadInput::Reseated(seating.0.into()))
             }
             Output::Proved(epochs) => self.learn(machine, &epochs),
-            Output::Errand { .. } => {}
+            Output::ProxiedRequest { .. } => {}
             Output::Halt(halt) => {
                 if self.is_honest(machine) && !self.is_left_behind(machine, &halt.to_string()) {
                     self.enforce(machine, Err(Violation::Halted { reason: halt.to_string() }));

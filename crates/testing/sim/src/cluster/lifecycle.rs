@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use switchyard_engine::{Config, Engine, Input};
 use switchyard_replica::{Disks, Memory, Replica, Settings};
-use switchyard_types::*;
+use switchyard_types::{AccountId, EpochNumber, Height, Recovered, Step, Time, Timestamp};
 
 use super::gateway::Gateway;
 use super::{ACCOUNTS, Cluster, Job, Machine, MachineId, Process};
@@ -192,7 +192,7 @@ impl Cluster {
             },
             budget: self.setup.budget(),
             proposal_interval_min: Duration::ZERO,
-            pace_floor: self.setup.pace_floor,
+            interval_floor: self.setup.interval_floor,
             verifiers: (1 + self.dice.below(3))
                 .max(self.setup.hardware.map_or(0, |its| its.cores as usize / 2)),
             nonce: u128::from_le_bytes(self.dice.bytes()),

@@ -1,4 +1,4 @@
-//! Holds a process to its machine's [`Hardware`]: jobs wait for the processor, and frames for the line.
+//! Holds a process to its machine's [`Hardware`]: jobs wait for the processor, and frames for the uplink.
 
 use std::mem;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use switchyard_engine::Input;
 use switchyard_types::link::DELIVERIES_INTERVAL;
-use switchyard_types::*;
+use switchyard_types::{Batch, Committee, Time, ValidatorId};
 
 use super::{Cluster, Job, MachineId};
 use crate::hardware::{Departure, Processor, Thread, Uplink};
@@ -94,13 +94,13 @@ impl Cluster {
         if thread == Thread::Consensus && limited.processor.is_busy(thread) {
             limited.starved += pause;
         }
-        let wake = if thread == Thread::Consensus { Job::EndTurn(Vec::new()) } else { Job::Door };
+        let wake = if thread == Thread::Consensus { Job::EndTurn(Vec::new()) } else { Job::AdmissionQueue };
         limited.processor.stall(now, cores, thread, pause, wake);
         self.await_processor(machine);
     }
 
-    /// Stops both directions of the machine's line for the `pause`.
-    pub(super) fn stall_line(&mut self, machine: MachineId, pause: Duration) {
+    /// Stops both directions of the machine's uplink for the `pause`.
+    pub(super) fn stall_uplink(&mut self, machine: MachineId, pause: Duration) {
         let now = self.now() - Time(0);
         self.limited(machine).uplink.stall(now, pause);
         self.downlinks[machine].stall(now, pause);
@@ -157,7 +157,7 @@ impl Cluster {
         let Some(limited) = limited.filter(|its| its.uplink_due == Some(now)) else { return };
         let mut departures = Vec::new();
         let next = limited.uplink.flush(now - Time(0), &hardware, &mut self.downlinks, &mut departures);
-        self.usage.line_time += mem::take(&mut limited.uplink.used);
+        self.usage.uplink_time += mem::take(&mut limited.uplink.used);
         limited.uplink_due = next.map(|next| Time(0) + next);
         if let Some(due) = limited.uplink_due {
             self.schedule(machine, due, Job::Uplink);

@@ -6,7 +6,10 @@ use std::time::Duration;
 use switchyard_engine::wire::Request;
 use switchyard_engine::{Engine, Input, LedgerJob, Output};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, MemoryDisk, Reader, Writer};
-use switchyard_types::*;
+use switchyard_types::{
+    Account, Batch, Build, Commit, EpochChain, EpochNumber, Height, Record, SecretKey, StartId, Time,
+    ValidatorId, Verified,
+};
 
 use super::gateway::Gateway;
 use super::limited::Limited;
@@ -41,7 +44,7 @@ pub struct Machine {
     pub ignores_locks: bool,
     /// If it is a liar, it claims to be next to everybody.
     pub is_ambitious: bool,
-    /// Its door takes no notice of its window.
+    /// Its admission queue takes no notice of its window.
     pub is_greedy: bool,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,
@@ -116,14 +119,14 @@ pub(super) enum Job {
     /// The transport finds out which links are up.
     Links,
     /// The gateway may cut the next batch.
-    Door,
+    AdmissionQueue,
     /// The intake has checked a batch.
     Submit(Verified<Batch>),
     /// The consensus thread has paid for the turn that gave these.
     EndTurn(Vec<Output>),
     /// A thread may have finished a task.
     Processor,
-    /// The line may take more frames.
+    /// The uplink may take more frames.
     Uplink,
     /// The transport samples its links.
     Deliveries,

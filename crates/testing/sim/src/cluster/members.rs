@@ -1,7 +1,10 @@
 //! Changes of members: the operators' motions, and what the transport does about them.
 
 use switchyard_engine::Input;
-use switchyard_types::*;
+use switchyard_types::{
+    Committee, Contact, EpochChain, MemberApplication, MemberOrder, MembershipChange, MembershipMotion,
+    Submission, TestKey, ValidatorId,
+};
 
 use super::{Cluster, MachineId};
 

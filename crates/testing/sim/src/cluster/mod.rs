@@ -33,7 +33,10 @@ pub use members::Change;
 use switchyard_engine::budget::{Budget, usual_cap_bytes};
 use switchyard_engine::{EngineStatus, Input, Phase};
 use switchyard_protocol::Protocol;
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Committee, Epoch, FormatVersion, Genesis, Header, Height, NetworkId, TestKey, TestNetwork,
+    Time, Timestamp, ValidatorId,
+};
 pub use theft::Theft;
 
 use crate::agenda::Agenda;
@@ -71,10 +74,10 @@ pub struct Setup {
     /// Each origin's share of the pool, so that a few validators can stand for many.
     pub share_bytes: Option<usize>,
     /// A liar runs the true engine, and so keeps to this too.
-    pub pace_floor: Duration,
+    pub interval_floor: Duration,
     /// No Byzantine module hears that its leader is late, so the backstop must do the deadline's work.
     pub is_gullible: bool,
-    /// Limits every machine's processor and line, and has its door refuse what the engine has no room for.
+    /// Limits every machine's processor and uplink, and has its admission queue refuse what the engine has no room for.
     pub hardware: Option<Hardware>,
 }
 
@@ -96,7 +99,7 @@ impl Setup {
             map: None,
             is_cramped: false,
             share_bytes: None,
-            pace_floor: switchyard_engine::PACE_FLOOR,
+            interval_floor: switchyard_engine::INTERVAL_FLOOR,
             is_gullible: false,
             hardware: None,
         }
@@ -147,7 +150,7 @@ enum Event {
     },
     Clients,
     Crowd(CrowdId),
-    /// The thread loses its core, or with none the line stops, if the theft that `began` then goes on.
+    /// The thread loses its core, or with none the uplink stops, if the theft that `began` then goes on.
     Theft {
         machine: MachineId,
         thread: Option<Thread>,

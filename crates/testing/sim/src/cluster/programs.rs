@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use switchyard_dispatch::{Answer, Binding, Dispatcher, Effect, End, Request, Signs, Verdict};
-use switchyard_types::*;
+use switchyard_types::{Fate, Time, ValidatorId};
 
 use super::gateway::Sent;
 use super::{Cluster, CrowdId, MachineId};

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{Submission, Time};
 
 use super::{Cluster, MachineId};
 use crate::Detail;
@@ -22,7 +22,7 @@ struct Bill {
 
 impl Cluster {
     /// Has each of the `payers` pay twice a second for `span`, and at least once. Expects each payment to be
-    /// committed on all of them within `limit`. A payment is offered again only while it is refused at the door,
+    /// committed on all of them within `limit`. A payment is offered again only while it is refused at admission,
     /// or when a restart ends its client's call, so whatever else is lost must be repaired by the validators. Returns the longest wait.
     #[track_caller]
     pub fn serve(&mut self, payers: &[MachineId], span: Duration, limit: Duration) -> Duration {

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use switchyard_engine::wire::Message;
-use switchyard_lies::{Cast, Letter, Liar};
-use switchyard_types::*;
+use switchyard_lies::{Cast, Envelope, Liar};
+use switchyard_types::{FaultModel, TestKey, Time, ValidatorId};
 
 use super::{Cluster, MachineId};
 use crate::{Detail, Habit, Kind};
@@ -84,13 +84,13 @@ impl Cluster {
         let schemer = process.schemer.as_mut().expect("it was there just now");
         schemer.is_lying = may_lie && process.engine.epochs().current().config.model == FaultModel::Byzantine;
         schemer.turn(clock, &process.engine);
-        let letters: Vec<_> = std::iter::from_fn(|| schemer.take_due()).collect();
+        let envelopes: Vec<_> = std::iter::from_fn(|| schemer.take_due()).collect();
         let deadline = schemer.deadline();
         if deadline != Time(u64::MAX) {
             let deadline = process.true_time(deadline);
             self.wake_by(machine, deadline);
         }
-        for Letter { mut to, frame, .. } in letters.into_iter().filter(|_| may_lie) {
+        for Envelope { mut to, frame, .. } in envelopes.into_iter().filter(|_| may_lie) {
             to.retain(|peer| self.process(machine).links[peer.index()] != 0);
             match Message::decode(&frame) {
                 Ok(message) => to.into_iter().for_each(|peer| self.inject(machine, peer, &message)),

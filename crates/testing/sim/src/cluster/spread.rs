@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use switchyard_engine::wire::DEALT_BYTES_MIN;
-use switchyard_types::*;
+use switchyard_engine::wire::DISPERSED_BYTES_MIN;
+use switchyard_types::{Batch, BatchId, Time};
 
 #[derive(Default)]
 pub(super) struct Spread {
@@ -15,7 +15,7 @@ pub(super) struct Spread {
 
 impl Spread {
     pub fn begin(&mut self, now: Time, batch: BatchId) {
-        if batch.bytes as usize >= DEALT_BYTES_MIN {
+        if batch.bytes as usize >= DISPERSED_BYTES_MIN {
             self.under_way.insert(batch, (now, 1));
         }
     }

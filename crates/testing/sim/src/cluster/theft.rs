@@ -12,8 +12,8 @@ const THREADS: [Thread; 4] = [Thread::Consensus, Thread::Intake, Thread::Ledger,
 /// A tenant keeps a core for up to this long, or a half, a quarter or an eighth of it.
 const PAUSE_MAX: Duration = Duration::from_millis(32);
 const PAUSE_MEAN: Duration = Duration::from_micros(7_500);
-/// A line loses so much of what the threads lose. Real machines fall behind only once they lose over half of their time.
-const LINE_PART: f64 = 0.5;
+/// An uplink loses so much of what the threads lose. Real machines fall behind only once they lose over half of their time.
+const UPLINK_PART: f64 = 0.5;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Theft {
@@ -21,7 +21,7 @@ pub enum Theft {
     Stutter { pause: Duration, period: Duration },
     /// Each thread loses its core at random moments, for this share of all time.
     Tenants { share: f64 },
-    /// The same, but the line stops too, as a tunnel in user space does. In about every other second the share is half as
+    /// The same, but the uplink stops too, as a tunnel in user space does. In about every other second the share is half as
     /// large again, and in the others it is half as large.
     Bursts { share: f64 },
 }
@@ -53,14 +53,14 @@ impl Cluster {
                 let share = share * if is_burst { 1.5 } else { 0.5 };
                 // A host that takes little takes it in short pauses.
                 let scale = (share * 2.0).min(1.0);
-                self.draw_pause(share.min(0.9) * if thread.is_some() { 1.0 } else { LINE_PART }, scale)
+                self.draw_pause(share.min(0.9) * if thread.is_some() { 1.0 } else { UPLINK_PART }, scale)
             }
         };
         self.agenda.at(self.now() + period, Event::Theft { machine, thread, began });
         match thread {
             _ if !self.machines[machine].is_running() => {}
             Some(thread) => self.stall(machine, thread, pause),
-            None => self.stall_line(machine, pause),
+            None => self.stall_uplink(machine, pause),
         }
     }
 

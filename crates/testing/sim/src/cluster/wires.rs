@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::wire::{Lane, Message};
-use switchyard_engine::{Deal, Input, Recipient};
-use switchyard_types::*;
+use switchyard_engine::{Dispersal, Input, Recipient};
+use switchyard_types::{Committee, FaultModel, SEAL, Time, ValidatorId};
 
 use super::{Cluster, Event, Job, MachineId};
 use crate::liars::Pen;
@@ -49,10 +49,11 @@ impl Cluster {
         }
     }
 
-    /// The checks and the lies see a parcel as the messages that it holds.
-    pub(super) fn deal(&mut self, machine: MachineId, deal: &Deal) {
-        let (validator, messages) = (deal.label.author, || deal.parcel.messages(deal.label.epoch));
-        self.overheard.saw_dealt(&deal.parcel);
+    /// The checks and the lies see a payload as the messages that it holds.
+    pub(super) fn disperse(&mut self, machine: MachineId, dispersal: &Dispersal) {
+        let (validator, messages) =
+            (dispersal.label.author, || dispersal.payload.messages(dispersal.label.epoch));
+        self.overheard.saw_dispersed(&dispersal.payload);
         let mut lies = false;
         for message in messages() {
             let verdict = self.witness.saw_sent(validator, &self.machines[machine].saved, &message);
@@ -62,19 +63,19 @@ impl Cluster {
             lies = self.machines[machine].liar.is_some() && !self.liars_rest && self.may_lie(&message);
         }
         if let Some(schemer) = self.lying_schemer(machine) {
-            return schemer.deal(deal);
+            return schemer.disperse(dispersal);
         }
         if !lies {
-            return deal
+            return dispersal
                 .sends()
-                .for_each(|(to, frame)| self.send(machine, Recipient::One(to), Lane::Pieces, frame.clone()));
+                .for_each(|(to, frame)| self.send(machine, Recipient::One(to), Lane::Shards, frame.clone()));
         }
         let mut liar = self.machines[machine].liar.take().expect("only a liar lies");
         let (network, committee, mut pen) = (self.network_id, self.epoch().committee(), self.pen(machine));
         let version =
             |to| (to, Duration::ZERO, messages().flat_map(|inner| liar(&mut pen, to, inner)).collect());
         let versions = committee.validators().filter(|&to| to != validator).map(version).collect();
-        for (to, _, messages) in switchyard_lies::redeal(deal, &network, pen.key, versions) {
+        for (to, _, messages) in switchyard_lies::redisperse(dispersal, &network, pen.key, versions) {
             messages.iter().for_each(|message| self.inject(machine, to, message));
         }
         self.machines[machine].liar = Some(liar);
@@ -130,8 +131,8 @@ impl Cluster {
         let mut liar = self.machines[machine].liar.take().expect("only a liar lies");
         let mut pen = self.pen(machine);
         let lies = match truth {
-            // Those who ask for its pieces would get the truth.
-            Message::Piece(piece) if piece.label.author == pen.me => Vec::new(),
+            // Those who ask for its shards would get the truth.
+            Message::Shard(shard) if shard.label.author == pen.me => Vec::new(),
             _ => liar(&mut pen, to, truth),
         };
         for message in lies {

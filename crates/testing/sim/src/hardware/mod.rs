@@ -1,28 +1,28 @@
-//! What a machine can do in a second. Unless a setup names its hardware, lines and processors have no limit.
+//! What a machine can do in a second. Unless a setup names its hardware, uplinks and processors have no limit.
 
-mod line;
 mod processor;
+mod uplink;
 
 use std::time::Duration;
 
-pub(crate) use line::{Departure, Downlink, Uplink};
 pub(crate) use processor::{Processor, Thread};
+pub(crate) use uplink::{Departure, Downlink, Uplink};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Hardware {
     /// A fraction stands for one slow core, so that a small load can fill a machine.
     pub cores: f64,
-    /// Of the line to the other validators. Clients do not use it.
+    /// Of the uplink to the other validators. Clients do not use it.
     pub uplink_mbit: f64,
     pub downlink_mbit: f64,
-    /// The part of their time that votes and signals take on a line. One that is narrowed with the load would overrate them.
+    /// The part of their time that votes and signals take on an uplink. One that is narrowed with the load would overrate them.
     pub urgent_weight: f64,
     pub costs: Costs,
 }
 
 impl Hardware {
     pub fn new(cores: f64, mbit: f64) -> Self {
-        assert!(cores > 0.0 && mbit > 0.0, "a machine needs a processor and a line");
+        assert!(cores > 0.0 && mbit > 0.0, "a machine needs a processor and an uplink");
         Self { cores, uplink_mbit: mbit, downlink_mbit: mbit, urgent_weight: 1.0, costs: Costs::default() }
     }
 }

@@ -1,7 +1,7 @@
 //! Lies that aim at the waits rather than at agreement. The drill's liars tell the same on real processes.
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::{Digest, ValidatorSet};
 
 use super::Liar;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::{Proposal, ProposalContent, ProposalId, ValidatorSet};
 
 use super::Liar;
 

@@ -12,7 +12,9 @@ pub use mutator::{garble, mutate, mutator};
 pub use overheard::Overheard;
 pub use scrambler::scrambler;
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::{
+    EpochChain, EpochNumber, SecretKey, Signature, Signers, Statement, ValidatorId, Vote,
+};
 
 use crate::Dice;
 

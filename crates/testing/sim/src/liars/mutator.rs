@@ -1,7 +1,10 @@
 //! Small changes to real messages, after ByzzFuzz. They pass the first checks, so they reach the deep ones.
 
-use switchyard_engine::wire::{Heartbeat, Holdings, Message, Piece, Plan, Position, Request, WireNote};
-use switchyard_types::*;
+use switchyard_engine::wire::{Heartbeat, Holdings, Message, Plan, Position, Request, Shard, WireNote};
+use switchyard_types::{
+    Attestation, Batch, BatchId, BatchRef, Claim, Digest, FaultModel, KINDS_MAX, Proposal, ProposalId,
+    Quorum, Statement, Time, ValidatorId, encode,
+};
 
 use super::{Liar, Pen};
 use crate::Dice;
@@ -56,11 +59,11 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
             mutate_holdings(pen.dice, &mut heartbeat.holdings)
         }
         Message::Heartbeat(heartbeat) => mutate_heartbeat(pen, heartbeat),
-        Message::Piece(piece) => mutate_piece(pen.dice, piece),
+        Message::Shard(shard) => mutate_shard(pen.dice, shard),
         Message::Plan(plan) => mutate_plan(pen.dice, plan),
         Message::Lacking { label, .. } if pen.dice.percent(50) => nudge(pen.dice, &mut label.serial),
         Message::Lacking { held, .. } => held.resize(pen.dice.pick(&[0, 1, 5_000]), false),
-        Message::Stored(bytes) | Message::Errand(bytes) => mutate_bytes(pen.dice, bytes),
+        Message::Stored(bytes) | Message::ProxiedRequest(bytes) => mutate_bytes(pen.dice, bytes),
         Message::Report(report) => mutate_position(pen.dice, &mut report.position),
         Message::Attestation { attestation: Attestation { sealed: Some(height), .. }, .. }
         | Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),
@@ -174,24 +177,24 @@ fn mutate_quorum(pen: &mut Pen, quorum: &mut Quorum) {
     }
 }
 
-fn mutate_piece(dice: &mut Dice, piece: &mut Piece) {
+fn mutate_shard(dice: &mut Dice, shard: &mut Shard) {
     match dice.below(6) {
-        0 => nudge(dice, &mut piece.label.serial),
-        1 => nudge(dice, &mut piece.label.epoch.0),
-        2 => piece.index = dice.pick(&[0, piece.index ^ 1, u16::MAX]),
-        3 => piece.size = dice.pick(&[0, piece.size ^ 1, piece.size ^ 1 << 31, 2 << 20, u32::MAX]),
-        4 => piece.path.resize(dice.below(70), Default::default()),
-        _ => piece.data.truncate(dice.below(piece.data.len() + 1)),
+        0 => nudge(dice, &mut shard.label.serial),
+        1 => nudge(dice, &mut shard.label.epoch.0),
+        2 => shard.index = dice.pick(&[0, shard.index ^ 1, u16::MAX]),
+        3 => shard.size = dice.pick(&[0, shard.size ^ 1, shard.size ^ 1 << 31, 2 << 20, u32::MAX]),
+        4 => shard.path.resize(dice.below(70), Default::default()),
+        _ => shard.data.truncate(dice.below(shard.data.len() + 1)),
     }
 }
 
 fn mutate_plan(dice: &mut Dice, plan: &mut Plan) {
-    let place = dice.below(plan.circles.len() + 1);
-    match (dice.below(6), plan.circles.get_mut(place)) {
-        (0, Some(circle)) => circle.rest.append(&mut circle.relays),
-        (1, Some(circle)) => circle.relays.push(ValidatorId(dice.pick(&[0, 255, u16::MAX]))),
-        (2, _) => plan.circles.truncate(place),
-        (3, _) => nudge(dice, &mut plan.dealt),
+    let place = dice.below(plan.groups.len() + 1);
+    match (dice.below(6), plan.groups.get_mut(place)) {
+        (0, Some(group)) => group.rest.append(&mut group.relays),
+        (1, Some(group)) => group.relays.push(ValidatorId(dice.pick(&[0, 255, u16::MAX]))),
+        (2, _) => plan.groups.truncate(place),
+        (3, _) => nudge(dice, &mut plan.dispersed),
         (4, _) => nudge(dice, &mut plan.start),
         _ => nudge(dice, &mut plan.round.0),
     }
@@ -221,7 +224,7 @@ fn mutate_holdings(dice: &mut Dice, all: &mut Vec<Holdings>) {
 
 fn mutate_heartbeat(pen: &mut Pen, heartbeat: &mut Heartbeat) {
     match pen.dice.below(9) {
-        8 => nudge(pen.dice, &mut heartbeat.dealt),
+        8 => nudge(pen.dice, &mut heartbeat.dispersed),
         0 => heartbeat.voting ^= true,
         1 => nudge(pen.dice, &mut heartbeat.wall_clock.0),
         2 => heartbeat.echo = Some(Time(pen.dice.pick(&[0, u64::MAX]))),

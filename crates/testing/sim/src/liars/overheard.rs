@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use switchyard_engine::wire::{Message, Parcel};
+use switchyard_engine::wire::{Message, Payload};
 use switchyard_protocol::backstop::DEMAND;
-use switchyard_types::*;
+use switchyard_types::{Claim, EpochNumber, Height, Proposal, Quorum, Record, Round, Time, ValidatorId};
 
 use crate::{Dice, Topic};
 
@@ -22,10 +22,10 @@ pub struct Overheard {
     pub last_vote: Time,
     /// Frames so far, by which a test shows that panels and relays were really used.
     pub narrow_votes: u64,
-    pub pieces_relayed: u64,
+    pub shards_relayed: u64,
     pub quorums_relayed: u64,
-    /// In parcels of their origins, and of leaders.
-    pub batches_dealt: u64,
+    /// In payloads of their origins, and of leaders.
+    pub batches_dispersed: u64,
     pub batches_carried: u64,
     /// Notes that call on the backstop.
     pub demands: u64,
@@ -39,7 +39,7 @@ impl Overheard {
                 self.last_vote = now;
                 self.narrow_votes += u64::from(matches!(statement.claim, Claim::Panel(_)));
             }
-            Message::Piece(piece) => self.pieces_relayed += u64::from(piece.label.author != sender),
+            Message::Shard(shard) => self.shards_relayed += u64::from(shard.label.author != sender),
             Message::Note { note, .. } => {
                 self.demands += u64::from(note.votes.iter().any(|vote| vote.statement.slot.kind == DEMAND))
             }
@@ -47,7 +47,7 @@ impl Overheard {
             Message::Quorum { .. } => self.quorums_relayed += 1,
             _ => {}
         }
-        if matches!(message, Message::Piece(_) | Message::Quorum { .. }) {
+        if matches!(message, Message::Shard(_) | Message::Quorum { .. }) {
             return self.keep(Topic::Other, message);
         }
         if let Message::Note { epoch, note, .. } = message
@@ -59,10 +59,10 @@ impl Overheard {
         self.keep(Topic::of(message), message);
     }
 
-    pub(crate) fn saw_dealt(&mut self, parcel: &Parcel) {
-        match parcel {
-            Parcel::Note(laden) => self.batches_carried += laden.batches.len() as u64,
-            Parcel::Batch(..) => self.batches_dealt += 1,
+    pub(crate) fn saw_dispersed(&mut self, payload: &Payload) {
+        match payload {
+            Payload::Note(laden) => self.batches_carried += laden.batches.len() as u64,
+            Payload::Batch(..) => self.batches_dispersed += 1,
         }
     }
 

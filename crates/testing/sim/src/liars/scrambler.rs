@@ -4,7 +4,7 @@
 use std::hash::{DefaultHasher, Hasher};
 
 use switchyard_engine::wire::Message;
-use switchyard_types::*;
+use switchyard_types::encode;
 
 use super::{Liar, Pen};
 use crate::Dice;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_engine::Phase;
-use switchyard_types::*;
+use switchyard_types::{Committee, FormatVersion, ValidatorId, ValidatorSet};
 
 use super::operators::Operators;
 use super::plan::{conspiracy, liars};

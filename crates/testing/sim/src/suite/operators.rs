@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{EpochConfig, FormatVersion, Height, Time};
 
 use super::Plan;
 use crate::*;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, Height, Round, Time, ValidatorId};
 
 use super::fault::{Sequel, Sequels};
 use super::{Lie, Operators, Plan};

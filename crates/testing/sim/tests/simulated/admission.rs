@@ -93,7 +93,7 @@ fn batches_that_only_the_leader_gets_do_not_make_it_look_late() {
     }
 }
 
-/// An honest door can lose a race, and let one batch of junk through.
+/// An honest admission queue can lose a race, and let one batch of junk through.
 #[test]
 fn a_leader_cannot_use_up_a_members_ration_by_naming_one_batch_many_times() {
     let mut cluster = quiet(lean("pbft", 4));
@@ -139,7 +139,7 @@ fn what_was_late_long_before_it_came_is_rationed() {
     assert!(!cluster.takes_submissions(3));
 }
 
-/// The payments have passed an honest door, and their payer's member has a new key ordered just before them.
+/// The payments have passed an honest admission queue, and their payer's member has a new key ordered just before them.
 #[test]
 fn payments_that_lose_a_race_with_a_new_key_use_up_no_ration() {
     let mut cluster = quiet(lean("pbft", 4));
@@ -193,7 +193,7 @@ fn what_is_out_of_order_uses_up_no_ration() {
 }
 
 #[test]
-fn a_fence_or_a_deadline_uses_up_a_ration_only_once_every_door_must_have_known_of_it() {
+fn a_fence_or_a_deadline_uses_up_a_ration_only_once_every_admission_queue_must_have_known_of_it() {
     for has_fence in [true, false] {
         let mut cluster = quiet(lean("pbft", 4));
         let action = Action::Account { account: AccountId(0), order: AccountOrder::RaiseFence { number: 2 } };

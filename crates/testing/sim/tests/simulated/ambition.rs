@@ -152,12 +152,12 @@ fn a_leader_that_signs_twice_in_sight_of_one_validator_is_known_to_all_and_repla
 #[test]
 fn a_validator_that_never_votes_is_not_chosen_to_lead() {
     evenly_spaced(10, |cluster| {
-        let (leader, heirs) = (cluster.leader().unwrap(), cluster.epoch().succession());
-        heirs[1..3].iter().for_each(|heir| cluster.corrupt(heir.index(), liars::mute()));
+        let (leader, transferees) = (cluster.leader().unwrap(), cluster.epoch().succession());
+        transferees[1..3].iter().for_each(|transferee| cluster.corrupt(transferee.index(), liars::mute()));
         keep_paying(cluster, 1);
         cluster.kill(leader);
         cluster.run_for(millis(300));
-        assert_eq!(cluster.leader(), Some(heirs[3].index()));
+        assert_eq!(cluster.leader(), Some(transferees[3].index()));
     });
 }
 
@@ -206,12 +206,12 @@ fn a_leader_that_is_in_touch_and_proposes_nothing_goes_as_soon_as_a_frozen_one()
 }
 
 #[test]
-fn a_stall_costs_one_change_of_leader_although_the_heir_is_further_away() {
-    let move_heir_away = |cluster: &mut Cluster| {
-        let heir = cluster.epoch().succession()[1].index();
-        cluster.impose(Rule::one_way(&[heir], &cluster.everyone(), Effect::Delay(millis(20))));
+fn a_stall_costs_one_change_of_leader_although_the_transferee_is_further_away() {
+    let move_transferee_away = |cluster: &mut Cluster| {
+        let transferee = cluster.epoch().succession()[1].index();
+        cluster.impose(Rule::one_way(&[transferee], &cluster.everyone(), Effect::Delay(millis(20))));
     };
-    evenly_spaced_but("pbft", 7, move_heir_away, |cluster| {
+    evenly_spaced_but("pbft", 7, move_transferee_away, |cluster| {
         keep_paying(cluster, 1);
         let changes = |cluster: &Cluster| cluster.status(1).unwrap().counters.leader_changes;
         let before = changes(cluster);
@@ -223,14 +223,14 @@ fn a_stall_costs_one_change_of_leader_although_the_heir_is_further_away() {
 
 #[test]
 fn a_validator_that_has_never_echoed_a_heartbeat_is_not_chosen_to_lead() {
-    let deafen_heir = |cluster: &mut Cluster| {
+    let deafen_transferee = |cluster: &mut Cluster| {
         lie_with(cluster, cluster.epoch().succession()[1].index(), |_, message| {
             let Message::Heartbeat(mut heartbeat) = message else { return None };
             heartbeat.echo = None;
             Some(vec![Message::Heartbeat(heartbeat)])
         });
     };
-    evenly_spaced_but("pbft", 7, deafen_heir, |cluster| {
+    evenly_spaced_but("pbft", 7, deafen_transferee, |cluster| {
         cluster.kill(0);
         cluster.run_for(seconds(2));
         assert_eq!(cluster.leader(), Some(cluster.epoch().succession()[2].index()));
@@ -255,11 +255,11 @@ fn a_leader_that_splits_the_votes_goes_without_a_timeout() {
 fn withholders_do_not_succeed_one_another() {
     evenly_spaced(10, |cluster| {
         cluster.run_for(seconds(2));
-        let heirs = cluster.epoch().succession();
-        let row: ValidatorSet = heirs[..3].iter().copied().collect();
+        let transferees = cluster.epoch().succession();
+        let row: ValidatorSet = transferees[..3].iter().copied().collect();
         row.iter().for_each(|liar| cluster.corrupt(liar.index(), liars::withholder(Starved::Followers, row)));
         remaining_term(cluster);
-        assert_eq!(cluster.leader(), Some(heirs[3].index()));
+        assert_eq!(cluster.leader(), Some(transferees[3].index()));
     });
 }
 
@@ -268,10 +268,10 @@ fn a_new_leader_is_not_blamed_for_its_backlog_when_saturation_ends() {
     evenly_spaced(7, |cluster| {
         lose_proposals(cluster, cluster.leader().unwrap());
         remaining_term(cluster);
-        let heir = cluster.leader();
+        let transferee = cluster.leader();
         cluster.everyone().into_iter().for_each(|machine| cluster.hang_disk(machine, millis(600)));
         keep_paying(cluster, 2);
-        assert_eq!(cluster.leader(), heir);
+        assert_eq!(cluster.leader(), transferee);
     });
 }
 

@@ -16,7 +16,7 @@ const LOAD: u64 = 100_000;
 fn busy_network() -> (Cluster, [CrowdId; 2]) {
     let trips = |from| Vec::from_iter((0..SITES).map(|to| if from == to { 2 } else { 400 }));
     let share_bytes = Budget::new(CAP_BYTES_DEFAULT, Committee::new(49)).unwrap().pool_bytes_per_peer;
-    // Among so few there are no relays, so an origin sends seven copies of each batch. They must cost it no more than dealing does.
+    // Among so few there are no relays, so an origin sends seven copies of each batch. They must cost it no more than dispersal does.
     let mut hardware = Hardware::new(8.0, 5_000.0);
     hardware.costs.byte /= 5;
     let mut cluster = quiet(Setup {
@@ -65,7 +65,7 @@ fn a_busy_origin_carries_twice_its_load_at_a_round_of_a_second() {
 }
 
 #[test]
-fn a_stand_in_works_off_the_backlog_of_a_busy_member_at_a_round_of_a_second() {
+fn a_failover_validator_works_off_the_backlog_of_a_busy_member_at_a_round_of_a_second() {
     let (mut cluster, crowds) = busy_network();
     cluster.kill(HOME);
     let waits = waits_after(&mut cluster, crowds, 8);

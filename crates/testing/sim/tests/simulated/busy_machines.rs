@@ -45,7 +45,7 @@ fn followers_that_begin_to_lose_a_third_of_their_processor_time_add_little_to_th
     assert!(wait(&mut cluster, crowd, seconds(2), 99) < usual * 3 / 2, "the waits grow");
 }
 
-/// The limit is the target in `docs/reference/performance.md`.
+/// The limit is the target in `journal/measurements/figures-of-0-5-to-0-8.md`.
 #[test]
 #[should_panic(expected = "the restarts delay payments")]
 fn a_third_of_the_validators_restart_together_and_delay_no_payment_for_long() {
@@ -58,7 +58,7 @@ fn a_third_of_the_validators_restart_together_and_delay_no_payment_for_long() {
     assert!(wait(&mut cluster, crowd, seconds(5), 100) < limit, "the restarts delay payments");
 }
 
-/// The limit is the target in `docs/reference/performance.md`.
+/// The limit is the target in `journal/measurements/figures-of-0-5-to-0-8.md`.
 #[test]
 #[should_panic(expected = "the change of members delays payments")]
 fn a_busy_member_retires_and_delays_no_payment_for_long() {

@@ -94,9 +94,9 @@ fn a_liar_that_claims_a_slow_disk_does_not_lengthen_a_laggards_wait_for_it() {
     cluster.expect("it catches up", seconds(8), |cluster| cluster.height(3) >= Some(newest));
 }
 
-/// Its first requests are answered at 1 Gbit/s. What it then still lacks takes about 25 s on a line of 4 Mbit/s.
+/// Its first requests are answered at 1 Gbit/s. What it then still lacks takes about 25 s on an uplink of 4 Mbit/s.
 #[test]
-fn a_laggard_whose_line_narrows_does_not_fill_it_with_repeated_requests() {
+fn a_laggard_whose_uplink_narrows_does_not_fill_it_with_repeated_requests() {
     let hardware = |mbit| Hardware::new(8.0, mbit);
     let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..Setup::on(hardware(1000.0), "pbft", 4) });
     let laggard = cluster.others(&[cluster.leader().unwrap()])[2];

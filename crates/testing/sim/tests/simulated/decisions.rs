@@ -290,7 +290,7 @@ fn a_decision_readmits_a_validator_that_has_seen_it_certified_first() {
     });
 }
 
-/// Two losses on one base make two blocks. Machine 0 seals one, and is given the other before or after that is certified.
+/// Two rollbacks on one base make two blocks. Machine 0 seals one, and is given the other before or after that is certified.
 #[test]
 fn a_process_that_has_sealed_a_decision_is_readmitted_by_no_rival() {
     for is_given_early in [true, false] {
@@ -373,7 +373,7 @@ fn a_validator_that_says_it_votes_needs_no_rejoin_after_a_restart() {
 
 /// Seven validators, of which a majority is four. But two can have missed a recovery, and two more can lie.
 #[test]
-fn a_chain_is_proved_to_stand_only_by_a_quorum_of_its_present_epoch() {
+fn a_chain_is_proved_to_be_canonical_only_by_a_quorum_of_its_present_epoch() {
     for first in ["raft", "hotstuff"] {
         run(Setup::new(first, 7), |cluster| {
             cluster.run_for(seconds(1));
@@ -386,7 +386,7 @@ fn a_chain_is_proved_to_stand_only_by_a_quorum_of_its_present_epoch() {
             cluster.set_load(None);
             for (machine, is_proved) in [(6, true), (5, true), (4, false), (3, false)] {
                 cluster.kill(machine);
-                assert_eq!(cluster.proves_standing(0), is_proved);
+                assert_eq!(cluster.proves_canonical(0), is_proved);
             }
             (3..7).for_each(|machine| cluster.restart(machine));
             cluster.expect_voting(&cluster.everyone(), SOON);
@@ -424,24 +424,24 @@ fn a_leader_cannot_end_the_epoch_with_a_decision_that_nobody_approved() {
     });
 }
 
-/// Machine 3 stands for a liar, which seals a loss that nobody else has been shown.
+/// Machine 3 stands for a liar, which seals a rollback that nobody else has been shown.
 #[test]
-fn a_loss_under_the_base_of_a_decision_counts_only_as_far_as_that_decision_approves_it() {
+fn a_rollback_under_the_base_of_a_decision_counts_only_as_far_as_that_decision_approves_it() {
     run(Setup::new("pbft", 4), |cluster| {
         let everyone = cluster.everyone();
         cluster.witness.presumes_liars = false;
         lose_disks(cluster, &[0, 1]);
-        let loss = |cluster: &Cluster, next_member| {
+        let rollback = |cluster: &Cluster, next_member| {
             let undone = Undone { next_member, ..Undone::default() };
             approve(
                 cluster,
                 Decision { accepts_loss: true, undone, ..decide(cluster, &everyone).into_inner() },
             )
         };
-        deliver(cluster, &loss(cluster, 4), &[3]);
+        deliver(cluster, &rollback(cluster, 4), &[3]);
         cluster.run_for(seconds(1));
         for (next_member, epoch) in [(0, 1), (4, 3)] {
-            let decision = loss(cluster, next_member);
+            let decision = rollback(cluster, next_member);
             for _ in 0..2 {
                 deliver(cluster, &decision, &everyone[..3]);
                 cluster.run_for(seconds(3));
@@ -472,7 +472,7 @@ fn a_validator_that_was_readmitted_under_slow_clocks_votes_after_a_restart() {
 }
 
 /// Power fails everywhere under load, with a switch perhaps pending, and half the disks are lost. Those that
-/// are left are enough for one of them to have sealed every block, so the witness would see any loss as a fork.
+/// are left are enough for one of them to have sealed every block, so the witness would see any rollback as a fork.
 fn recovers_from_a_disaster(protocol: &'static str, validators: usize, seed: u64) {
     run(Setup { seed, ..Setup::new(protocol, validators) }, |cluster| {
         let (everyone, backup) = (cluster.everyone(), cluster.back_up(0));

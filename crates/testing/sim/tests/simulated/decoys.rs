@@ -158,7 +158,8 @@ fn a_leader_cannot_censor_a_member_behind_decoys_at_49_on_wan5() {
     });
     // It carries no batches from now on, so that origins send them to everybody.
     let (epoch, round) = (cluster.epoch().config.number, cluster.status(leader).unwrap().round);
-    let plan = Plan { start: 0, epoch, number: 0, dealt: 0, round, after: Sequence(0), circles: Vec::new() };
+    let plan =
+        Plan { start: 0, epoch, number: 0, dispersed: 0, round, after: Sequence(0), groups: Vec::new() };
     let honest = cluster.honest();
     tell(&mut cluster, leader, &honest, &Message::Plan(Box::new(plan)));
     cluster.run_for(millis(100));

@@ -1,4 +1,4 @@
-//! The targets for failures, among 49 validators of which two send most of the load and deal it themselves.
+//! The targets for failures, among 49 validators of which two send most of the load and disperse it themselves.
 //!
 //! The night's own load would take minutes to simulate. This one is far lighter, so it shows the time that the protocol
 //! takes, and not that of a backlog.
@@ -21,9 +21,9 @@ impl Night {
         let mut cluster =
             quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), segment_bytes: 4 << 20, ..setup });
         cluster.run_for(seconds(4));
-        let dealt = Crowd { transfers_per_payment: 250, is_tagged: true, ..Crowd::at(&BUSY) };
+        let dispersed = Crowd { transfers_per_payment: 250, is_tagged: true, ..Crowd::at(&BUSY) };
         let crowds =
-            [cluster.add_crowd(dealt, 4_000), cluster.add_crowd(Crowd::at(&cluster.everyone()), 1_000)];
+            [cluster.add_crowd(dispersed, 4_000), cluster.add_crowd(Crowd::at(&cluster.everyone()), 1_000)];
         cluster.run_for(millis(800));
         let mut night = Self { cluster, crowds };
         night.expect_slowest("nothing has failed", millis(400), millis(230));

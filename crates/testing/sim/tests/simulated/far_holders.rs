@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use switchyard_engine::wire::{BatchNumber, Message, Overdue};
+use switchyard_engine::wire::{BatchNumber, Message, Overdue, Request};
 
 use crate::fixture::*;
 
@@ -133,4 +133,25 @@ fn a_large_batch_that_liars_keep_from_the_leader_does_not_cost_it_its_place() {
         plot.show(&withheld);
         plot.expect_the_leader_to_order(&withheld);
     }
+}
+
+/// Release 0.8.0 gives a leader the time for one request, so a leader among such followers must not begin with a few holders.
+#[test]
+fn among_followers_of_wire_version_8_a_leader_asks_more_holders_than_can_lie_at_once() {
+    let mut cluster = quiet(Setup { version: FormatVersion::V4, ..lean("pbft", 10) });
+    let dated = cluster.others(&[cluster.leader().unwrap()])[0];
+    cluster.kill(dated);
+    cluster.machines[dated].release =
+        Build { version: FormatVersion::V4, wire: link::WireVersions { newest: 8, oldest: 8 } };
+    cluster.restart(dated);
+    cluster.expect_voting(&[dated], SOON);
+    let mut plot = Plot::among(cluster, 0);
+    let withheld = plot.bait_of(|cluster| cluster.tagged_payment(300));
+    let requests = lie_with(&mut plot.cluster, plot.leader, |_, message| {
+        matches!(message, Message::Request(Request::Batches { .. })).then(|| vec![message.clone()])
+    });
+    plot.show(&withheld);
+    plot.cluster.expect("the leader asks", SOON, |_| requests.get() > 0);
+    plot.cluster.run_for(millis(60));
+    assert!(requests.get() > plot.liars.len(), "it has asked {} holders", requests.get());
 }

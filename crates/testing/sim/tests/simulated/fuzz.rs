@@ -1,6 +1,8 @@
 //! One validator sends the others arbitrary bytes, and real frames with bytes or fields changed.
 
-use switchyard_engine::wire::{BatchNumber, Circle, Label, LadenNote, Message, Parcel, Piece, Plan, Request};
+use switchyard_engine::wire::{
+    BatchNumber, Label, LadenNote, Message, Payload, Plan, RelayGroup, Request, Shard,
+};
 
 use crate::fixture::*;
 use crate::relays::among_relays;
@@ -89,12 +91,13 @@ fn no_manifest_or_holdings_stop_a_validator_or_the_chain() {
     }
 }
 
-/// A plan, and a damaged parcel in well-signed pieces, of which a few are then changed. So the damage gets past the
-/// check of the pieces, to the code that rebuilds and reads a parcel.
-fn damaged_deal(cluster: &mut Cluster, liar: MachineId) -> Vec<Message> {
+/// A plan, and a damaged payload in well-signed shards, of which a few are then changed. So the damage gets past the
+/// check of the shards, to the code that rebuilds and reads a payload.
+fn damaged_dispersal(cluster: &mut Cluster, liar: MachineId) -> Vec<Message> {
     let (network, epoch, batch) =
         (cluster.genesis.id(), cluster.epoch().config.number, batch_of(&junk(cluster, 60)));
-    let circles = vec![Circle { relays: cluster.everyone().into_iter().map(id).collect(), rest: Vec::new() }];
+    let groups =
+        vec![RelayGroup { relays: cluster.everyone().into_iter().map(id).collect(), rest: Vec::new() }];
     let mut pen = cluster.pen(liar);
     let Some(Message::Note { note, mark, .. }) = pen.overheard.about(Topic::Proposal).next_back().cloned()
     else {
@@ -102,22 +105,22 @@ fn damaged_deal(cluster: &mut Cluster, liar: MachineId) -> Vec<Message> {
     };
     let (start, round, serial) =
         (pen.dice.number(), note.proposals[0].round, pen.dice.pick(&[1, 100, u64::MAX]));
-    let plan = Plan { start, epoch, number: 0, dealt: 0, round, after: Sequence(0), circles };
-    let parcel = match pen.dice.below(4) {
-        3 => Parcel::Batch(batch, BatchNumber(pen.dice.number())),
-        count => Parcel::Note(LadenNote { note, mark, batches: vec![batch; count] }),
+    let plan = Plan { start, epoch, number: 0, dispersed: 0, round, after: Sequence(0), groups };
+    let payload = match pen.dice.below(4) {
+        3 => Payload::Batch(batch, BatchNumber(pen.dice.number())),
+        count => Payload::Note(LadenNote { note, mark, batches: vec![batch; count] }),
     };
     let contents = [
-        liars::garble(pen.dice, parcel.contents(Time(0), &mut Default::default())),
+        liars::garble(pen.dice, payload.contents(Time(0), &mut Default::default())),
         vec![0; pen.dice.below(2)],
     ]
     .concat();
     let label = Label { author: pen.me, start, epoch, plan: 0, serial };
     let frames =
-        if contents.is_empty() { Vec::new() } else { Piece::cut(&network, pen.key, label, contents) };
-    let pieces =
+        if contents.is_empty() { Vec::new() } else { Shard::cut(&network, pen.key, label, contents) };
+    let shards =
         pen.dice.sample(frames, usize::MAX).into_iter().map(|frame| Message::decode(&frame).unwrap());
-    let messages = [Message::Plan(Box::new(plan))].into_iter().chain(pieces);
+    let messages = [Message::Plan(Box::new(plan))].into_iter().chain(shards);
     messages
         .map(|message| if pen.dice.percent(10) { liars::mutate(&mut pen, message) } else { message })
         .collect()
@@ -125,13 +128,13 @@ fn damaged_deal(cluster: &mut Cluster, liar: MachineId) -> Vec<Message> {
 
 /// A validator soon convicts the liar and hears no more, so each is sent other damage, by one leader after another.
 #[test]
-fn no_piece_or_plan_of_a_leader_stops_a_validator_or_the_chain() {
+fn no_shard_or_plan_of_a_leader_stops_a_validator_or_the_chain() {
     among_relays(&[FaultModel::Byzantine], |cluster| {
         for _ in 0..cluster.genesis.committee().liars_max() {
             let liar = cluster.leader().unwrap();
             cluster.witness.faulty.insert(id(liar));
             for victim in cluster.honest() {
-                for message in (0..3).flat_map(|_| damaged_deal(cluster, liar)).collect::<Vec<_>>() {
+                for message in (0..3).flat_map(|_| damaged_dispersal(cluster, liar)).collect::<Vec<_>>() {
                     cluster.inject(liar, id(victim), &message);
                 }
             }

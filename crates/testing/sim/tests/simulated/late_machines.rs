@@ -1,4 +1,4 @@
-//! Machines that lose processor time, and busy members whose clients move to a stand-in.
+//! Machines that lose processor time, and busy members whose clients move to a failover validator.
 
 use std::time::Duration;
 
@@ -65,21 +65,21 @@ fn busy_member(rate: u64, transfers: usize) -> (Cluster, CrowdId, MachineId) {
 
 /// A known issue. The load is taken at once, but the leader carries most of it in that second.
 #[test]
-#[should_panic(expected = "batches were dealt")]
-fn a_stand_in_takes_a_busy_members_whole_load_at_once_and_deals_it() {
+#[should_panic(expected = "batches were dispersed")]
+fn a_failover_validator_takes_a_busy_members_whole_load_at_once_and_disperses_it() {
     // That is about 7 MB a second.
     let (mut cluster, crowd, home) = busy_member(90_000, 100);
-    let (dealt, carried) = (cluster.overheard.batches_dealt, cluster.overheard.batches_carried);
+    let (dispersed, carried) = (cluster.overheard.batches_dispersed, cluster.overheard.batches_carried);
     cluster.pause(home);
     assert!(wait(&mut cluster, crowd, seconds(1), 100) < millis(600));
-    let (dealt, carried) =
-        (cluster.overheard.batches_dealt - dealt, cluster.overheard.batches_carried - carried);
-    assert!(dealt > 3 * carried, "{dealt} batches were dealt, and {carried} carried");
+    let (dispersed, carried) =
+        (cluster.overheard.batches_dispersed - dispersed, cluster.overheard.batches_carried - carried);
+    assert!(dispersed > 3 * carried, "{dispersed} batches were dispersed, and {carried} carried");
 }
 
 /// Nobody can tell those from batches that it has withheld, and most validators must fetch them.
 #[test]
-fn a_busy_origin_goes_on_dealing_although_a_few_of_its_batches_have_been_late() {
+fn a_busy_origin_goes_on_dispersing_although_a_few_of_its_batches_have_been_late() {
     let (mut cluster, _, home) = busy_member(90_000, 100);
     let leader = cluster.leader().unwrap();
     let abroad = Vec::from_iter(cluster.others(&[leader]).into_iter().filter(|other| other % 5 != home));
@@ -87,9 +87,9 @@ fn a_busy_origin_goes_on_dealing_although_a_few_of_its_batches_have_been_late() 
     cluster.run_for(millis(300));
     cluster.lift(rule);
     cluster.run_for(millis(1_200));
-    let dealt = cluster.overheard.batches_dealt;
+    let dispersed = cluster.overheard.batches_dispersed;
     cluster.run_for(millis(200));
-    assert!(cluster.overheard.batches_dealt > dealt, "the origin is in quarantine");
+    assert!(cluster.overheard.batches_dispersed > dispersed, "the origin is in quarantine");
 }
 
 #[test]
@@ -132,11 +132,11 @@ fn liars_that_relay_late_or_only_to_some_delay_few_payments() {
 }
 
 #[test]
-fn a_liar_that_deals_others_parcels_flat_adds_no_load_and_no_wait() {
+fn a_liar_that_disperses_others_payloads_flat_adds_no_load_and_no_wait() {
     let (mut cluster, crowd, home) = busy_member(30_000, 300);
     let second = |cluster: &mut Cluster| {
-        let pieces = cluster.overheard.pieces_relayed;
-        (wait(cluster, crowd, seconds(1), 50), cluster.overheard.pieces_relayed - pieces)
+        let shards = cluster.overheard.shards_relayed;
+        (wait(cluster, crowd, seconds(1), 50), cluster.overheard.shards_relayed - shards)
     };
     let usual = second(&mut cluster);
     let liar = [home + 5, home + 10].into_iter().find(|&its| Some(its) != cluster.leader()).unwrap();
@@ -145,8 +145,8 @@ fn a_liar_that_deals_others_parcels_flat_adds_no_load_and_no_wait() {
     cluster.kill(liar);
     cluster.restart(liar);
     cluster.run_for(seconds(3));
-    let (wait, pieces) = second(&mut cluster);
-    assert!(wait < usual.0 + millis(15) && pieces < usual.1 * 5 / 4, "{usual:?} became {:?}", (wait, pieces));
+    let (wait, shards) = second(&mut cluster);
+    assert!(wait < usual.0 + millis(15) && shards < usual.1 * 5 / 4, "{usual:?} became {:?}", (wait, shards));
 }
 
 /// How much longer the p99 is in the three seconds in which a starved leader is found out and makes way.

@@ -134,7 +134,7 @@ fn view_changes(cluster: &Cluster, machine: MachineId) -> u64 {
 
 /// Six liars and four others are a majority.
 #[test]
-fn validators_whose_own_lines_pause_do_not_help_liars_to_depose_the_leader() {
+fn validators_whose_own_uplinks_pause_do_not_help_liars_to_depose_the_leader() {
     let Night { mut cluster, victims, .. } = loaded_night();
     let leader = cluster.leader().unwrap();
     let liars = Vec::from_iter(victims.into_iter().filter(|&its| its != leader));

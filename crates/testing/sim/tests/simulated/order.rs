@@ -99,7 +99,7 @@ fn payments_keep_their_order_when_just_a_quorum_is_up_and_the_leader_loses_some(
 
 /// Its peers have to fetch its batches, so the origin is put in quarantine. Each lacks other batches than the rest.
 #[test]
-fn payments_keep_their_order_when_each_line_of_their_origins_loses_most() {
+fn payments_keep_their_order_when_each_uplink_of_their_origins_loses_most() {
     for protocol in switchyard_modules::all() {
         for stride in [2, 3, 5, 7] {
             let mut cluster = evenly_spread(protocol.name, 4, millis(2));

@@ -22,7 +22,7 @@ fn race(cluster: &mut Cluster, limit: Duration, done: impl Fn(&Cluster) -> bool)
 
 #[test]
 fn a_leader_that_outruns_one_honest_validator_cannot_censor_another() {
-    let mut cluster = quiet(Setup { seed: seed(), pace_floor: Duration::ZERO, ..lean("pbft", 4) });
+    let mut cluster = quiet(Setup { seed: seed(), interval_floor: Duration::ZERO, ..lean("pbft", 4) });
     cluster.impose(Rule::between(&[STARVED], &cluster.others(&[STARVED]), Effect::Delay(millis(75))));
     cluster.run_for(seconds(5));
     assert_eq!(cluster.leader(), Some(LEADER));
@@ -37,7 +37,7 @@ fn a_leader_that_outruns_one_honest_validator_cannot_censor_another() {
 
 #[test]
 fn a_leader_that_keeps_an_honest_validator_behind_is_replaced() {
-    let mut cluster = quiet(Setup { seed: seed(), pace_floor: Duration::ZERO, ..lean("pbft", 4) });
+    let mut cluster = quiet(Setup { seed: seed(), interval_floor: Duration::ZERO, ..lean("pbft", 4) });
     cluster.impose(Rule::between(&[STARVED], &cluster.others(&[STARVED]), Effect::Delay(millis(75))));
     cluster.run_for(seconds(5));
     assert_eq!(cluster.leader(), Some(LEADER));

@@ -202,17 +202,17 @@ fn refused_beside(flood: u64) -> u64 {
 }
 
 #[test]
-fn a_light_client_passes_a_flood_that_fits_the_door() {
+fn a_light_client_passes_a_flood_that_fits_the_admission_queue() {
     assert_eq!(refused_beside(50_000), 0);
 }
 
 #[test]
-fn a_light_client_passes_a_flood_that_fills_the_door() {
+fn a_light_client_passes_a_flood_that_fills_the_admission_queue() {
     assert!(refused_beside(400_000) < 5, "the flood shuts the light client out");
 }
 
 #[test]
-fn waits_are_short_while_load_first_fills_the_lines() {
+fn waits_are_short_while_load_first_fills_the_uplinks() {
     let mut cluster = start(Hardware::new(4.0, 2.0), 7);
     let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 4_000);
     let first = cluster.measure(seconds(8));
@@ -223,7 +223,7 @@ fn waits_are_short_while_load_first_fills_the_lines() {
 /// A known issue.
 #[test]
 #[should_panic(expected = "changes of view")]
-fn the_leader_stays_while_load_first_fills_the_lines() {
+fn the_leader_stays_while_load_first_fills_the_uplinks() {
     let mut cluster = start(Hardware::new(4.0, 2.0), 7);
     let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 4_000);
     let first = cluster.measure(seconds(5));
@@ -234,7 +234,7 @@ fn the_leader_stays_while_load_first_fills_the_lines() {
 /// A known issue.
 #[test]
 #[should_panic(expected = "the dip delays a payment")]
-fn no_payment_waits_ten_seconds_at_the_first_dip_of_wide_lines() {
+fn no_payment_waits_ten_seconds_at_the_first_dip_of_wide_uplinks() {
     // It shows on about every other seed.
     for seed in seed()..seed() + 6 {
         let setup = Setup::on(Hardware::new(4.0, 100.0), "panel", 7);
@@ -249,8 +249,8 @@ fn no_payment_waits_ten_seconds_at_the_first_dip_of_wide_lines() {
     }
 }
 
-/// A network that has been offered more than its lines carry for 12 s, and the figures of the last 4.
-fn fill_lines(offered: u64) -> (Cluster, CrowdId, Figures) {
+/// A network that has been offered more than its uplinks carry for 12 s, and the figures of the last 4.
+fn fill_uplinks(offered: u64) -> (Cluster, CrowdId, Figures) {
     let mut cluster = start(Hardware::new(4.0, 2.0), 7);
     let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), offered);
     cluster.run_for(seconds(8));
@@ -259,17 +259,17 @@ fn fill_lines(offered: u64) -> (Cluster, CrowdId, Figures) {
 }
 
 #[test]
-fn waits_are_short_soon_after_load_has_filled_the_lines() {
-    let (_, crowd, full) = fill_lines(4_000);
+fn waits_are_short_soon_after_load_has_filled_the_uplinks() {
+    let (_, crowd, full) = fill_uplinks(4_000);
     assert!(full.of(crowd).wait(99).unwrap() < seconds(3), "some payments still wait for seconds");
 }
 
 #[test]
-fn a_full_line_closes_the_door_until_it_widens() {
+fn a_full_uplink_closes_the_admission_queue_until_it_widens() {
     let offered = 4_000;
-    let (mut cluster, crowd, full) = fill_lines(offered);
+    let (mut cluster, crowd, full) = fill_uplinks(offered);
     let mbit = (8 * full.committed_per_second() * full.bytes_per_transfer(&Lane::ALL)) as f64 / 1e6;
-    assert!((1.0..2.0).contains(&mbit), "a line of 2 Mbit/s carried {mbit}");
+    assert!((1.0..2.0).contains(&mbit), "an uplink of 2 Mbit/s carried {mbit}");
     assert!(full.of(crowd).refused > 0);
 
     let everyone = cluster.everyone();

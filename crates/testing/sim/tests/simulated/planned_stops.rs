@@ -47,7 +47,7 @@ fn a_whole_network_that_drains_waits_for_no_successor() {
 
 /// Both validators of one site drain, and one of them is a busy origin.
 #[test]
-fn a_draining_relay_that_its_circle_cannot_spare_is_left_out_of_the_plans() {
+fn a_draining_relay_that_its_group_cannot_spare_is_left_out_of_the_plans() {
     let setup = Setup { map: Some(Map::new(wan5())), ..Setup::new("panel", 13) };
     let Night { cluster, .. } = &mut Night::begin(setup, 10_000);
     let began = cluster.now();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::wire::{Label, Message, Piece};
+use switchyard_engine::wire::{Label, Message, Shard};
 
 use crate::fixture::*;
 
@@ -18,7 +18,7 @@ pub fn among_relays(models: &[FaultModel], scenario: impl Fn(&mut Cluster)) {
         let map = Some(Map::new(vec![vec![1, 20, 70], vec![20, 1, 60], vec![70, 60, 1]]));
         run(Setup { seed: seed(), map, ..lean(protocol.name, VALIDATORS) }, |cluster| {
             cluster.serve(&cluster.everyone(), seconds(3), SOON);
-            assert!(cluster.overheard.pieces_relayed > 0 && cluster.overheard.quorums_relayed > 0);
+            assert!(cluster.overheard.shards_relayed > 0 && cluster.overheard.quorums_relayed > 0);
             scenario(cluster);
         });
     }
@@ -33,7 +33,7 @@ fn followers_at_every_site(cluster: &Cluster) -> Vec<MachineId> {
 
 fn newest_label(cluster: &Cluster) -> Label {
     let label_of =
-        |message: &Message| if let Message::Piece(piece) = message { Some(piece.label) } else { None };
+        |message: &Message| if let Message::Shard(shard) = message { Some(shard.label) } else { None };
     cluster.overheard.about(Topic::Other).rev().find_map(label_of).unwrap()
 }
 
@@ -57,7 +57,7 @@ fn frozen_relays_delay_their_neighbours_only_at_first() {
     });
 }
 
-/// Pieces wait until their author is known to lead, so a new leader must say so by another way.
+/// Shards wait until their author is known to lead, so a new leader must say so by another way.
 #[test]
 fn a_frozen_leaders_successor_is_relayed_at_once() {
     among_relays(&[FaultModel::Crash, FaultModel::Byzantine], |cluster| {
@@ -85,31 +85,31 @@ fn relays_that_pass_things_on_late_or_to_some_delay_nobody_for_long() {
 }
 
 #[test]
-fn relays_that_play_old_pieces_back_delay_nobody() {
+fn relays_that_play_old_shards_back_delay_nobody() {
     withstand(Kind::Echo);
 }
 
-/// The new process counts its plans and parcels from the start. The cluster fails the test if it is blamed for rivals.
+/// The new process counts its plans and payloads from the start. The cluster fails the test if it is blamed for rivals.
 #[test]
-fn a_leader_is_not_blamed_for_pieces_from_before_its_restart() {
+fn a_leader_is_not_blamed_for_shards_from_before_its_restart() {
     among_relays(&[FaultModel::Byzantine], |cluster| {
         let leader = cluster.leader().unwrap();
         let liar = cluster.others(&[leader])[0];
         let honest = cluster.others(&[liar]);
         let last = newest_label(cluster);
-        // What an earlier process would have dealt, had it got further than this one has.
+        // What an earlier process would have dispersed, had it got further than this one has.
         let (network, key) = (cluster.genesis.id(), cluster.pen(leader).key.clone());
         for serial in last.serial + 1..last.serial + 10 {
             let label = Label { start: last.start + 1, serial, ..last };
-            let piece = Message::decode(&Piece::cut(&network, &key, label, vec![0; 12_000])[0]).unwrap();
-            honest.iter().for_each(|&to| cluster.inject(liar, id(to), &piece));
+            let shard = Message::decode(&Shard::cut(&network, &key, label, vec![0; 12_000])[0]).unwrap();
+            honest.iter().for_each(|&to| cluster.inject(liar, id(to), &shard));
         }
         expect_prompt_service(cluster, &honest);
     });
 }
 
 #[test]
-fn validators_that_ask_for_every_piece_and_blame_honest_relays_delay_nobody() {
+fn validators_that_ask_for_every_shard_and_blame_honest_relays_delay_nobody() {
     withstand(Kind::Beg);
 }
 
@@ -128,7 +128,7 @@ fn relays_that_forge_are_convicted_and_delay_nobody_for_long() {
 }
 
 #[test]
-fn a_leader_that_sends_rival_parcels_or_keeps_batches_out_of_them_holds_nobody_up_for_long() {
+fn a_leader_that_sends_rival_payloads_or_keeps_batches_out_of_them_holds_nobody_up_for_long() {
     for kind in [Kind::Equivocate, Kind::WithholdFromFollowers, Kind::CensorAll] {
         among_relays(&[FaultModel::Byzantine], |cluster| {
             cluster.conspire(&[cluster.leader().unwrap()], &[kind]);
@@ -137,9 +137,9 @@ fn a_leader_that_sends_rival_parcels_or_keeps_batches_out_of_them_holds_nobody_u
     }
 }
 
-/// The cluster fails the test if a relay is blamed for passing such pieces on, or if two chains get seals.
+/// The cluster fails the test if a relay is blamed for passing such shards on, or if two chains get seals.
 #[test]
-fn a_leader_whose_pieces_rebuild_differently_is_convicted_and_holds_nobody_up_for_long() {
+fn a_leader_whose_shards_rebuild_differently_is_convicted_and_holds_nobody_up_for_long() {
     among_relays(&[FaultModel::Byzantine], |cluster| {
         let liar = cluster.leader().unwrap();
         cluster.conspire(&[liar], &[Kind::Misdeal]);
@@ -150,7 +150,7 @@ fn a_leader_whose_pieces_rebuild_differently_is_convicted_and_holds_nobody_up_fo
 }
 
 #[test]
-fn well_signed_pieces_that_make_no_parcel_convict_their_author_and_no_relay() {
+fn well_signed_shards_that_make_no_payload_convict_their_author_and_no_relay() {
     among_relays(&[FaultModel::Byzantine], |cluster| {
         let (liar, last) = (cluster.leader().unwrap(), newest_label(cluster));
         let (network, key, honest) =
@@ -158,7 +158,7 @@ fn well_signed_pieces_that_make_no_parcel_convict_their_author_and_no_relay() {
         let (home, abroad): (Vec<_>, Vec<_>) =
             honest.iter().partition(|machine| *machine % SITES == liar % SITES);
         for frame in
-            Piece::cut(&network, &key, Label { serial: last.serial + 1, ..last }, vec![u8::MAX; 12_000])
+            Shard::cut(&network, &key, Label { serial: last.serial + 1, ..last }, vec![u8::MAX; 12_000])
         {
             home.iter().for_each(|&to| cluster.inject_bytes(liar, id(to), frame.clone()));
         }
@@ -172,7 +172,7 @@ fn well_signed_pieces_that_make_no_parcel_convict_their_author_and_no_relay() {
 }
 
 #[test]
-fn a_leader_that_withholds_pieces_or_sends_false_plans_does_not_slow_its_successor() {
+fn a_leader_that_withholds_shards_or_sends_false_plans_does_not_slow_its_successor() {
     for kind in [Kind::ShortDeal, Kind::FalsePlan] {
         among_relays(&[FaultModel::Byzantine], |cluster| {
             let leader = cluster.leader().unwrap();
@@ -187,7 +187,7 @@ fn a_leader_that_withholds_pieces_or_sends_false_plans_does_not_slow_its_success
     }
 }
 
-/// Around the end of the epoch, its pieces are good for some validators and not for others. The cluster fails the
+/// Around the end of the epoch, its shards are good for some validators and not for others. The cluster fails the
 /// test if an honest relay is blamed for one.
 #[test]
 fn a_liar_that_changes_its_key_gets_no_relay_convicted() {
@@ -206,7 +206,7 @@ fn a_liar_that_changes_its_key_gets_no_relay_convicted() {
         for serial in last.serial + 100..last.serial + 200 {
             let label = Label { serial, epoch: [epoch, epoch.next()][serial as usize % 2], ..last };
             // Too few to rebuild, and enough for the laggard to pass some on.
-            for frame in Piece::cut(&network, &old, label, vec![0; 12_000]).into_iter().take(8) {
+            for frame in Shard::cut(&network, &old, label, vec![0; 12_000]).into_iter().take(8) {
                 cluster.inject(liar, id(laggard), &Message::decode(&frame).unwrap());
             }
             cluster.run_for(millis(5));

@@ -57,20 +57,20 @@ fn replaced_keys_that_carry_out_an_unused_decision_halt_nobody() {
 
 #[test]
 fn an_undone_newcomer_halts_however_many_epochs_its_chain_is_ahead() {
-    let standing = recovered(true, |_| ());
+    let canonical = recovered(true, |_| ());
     run(setup(), |cluster| {
         let order = cluster.switch_order("hotstuff", 2);
         cluster.submit(0, &order);
         cluster.expect("it switches", SOON, |cluster| cluster.epoch().epoch == EpochNumber(2));
         make(cluster, Change::Admit(4));
         cluster.expect_voting(&[4], SOON);
-        assert!(halts_on(cluster, 4, standing));
+        assert!(halts_on(cluster, 4, canonical));
     });
 }
 
 #[test]
 fn a_recovery_on_a_sealed_block_rules_out_its_certified_rival() {
-    let (standing, decision) = recovered(true, |cluster| {
+    let (canonical, decision) = recovered(true, |cluster| {
         cluster.run_for(seconds(1));
         let founders = cluster.members();
         cluster.impose(Rule::one_way(&founders, &founders, Effect::Lose).only(&[Topic::Seal]));
@@ -88,7 +88,7 @@ fn a_recovery_on_a_sealed_block_rules_out_its_certified_rival() {
         let rival = commit.headers().last().unwrap();
         assert_eq!(rival.height, base.height);
         assert!(cluster.witness.chain.epochs().check_header(rival, &commit.certificate).is_ok());
-        assert!(standing.check_commit(commit.epoch, rival, &commit.certificate).is_err());
+        assert!(canonical.check_commit(commit.epoch, rival, &commit.certificate).is_err());
     });
 }
 

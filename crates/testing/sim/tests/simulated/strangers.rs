@@ -1,6 +1,6 @@
 //! Well-signed messages with numbers, sets and sizes that no honest validator sends.
 
-use switchyard_engine::wire::{Circle, Heartbeat, Label, Message, Plan, Request, WireNote};
+use switchyard_engine::wire::{Heartbeat, Label, Message, Plan, RelayGroup, Request, WireNote};
 
 use crate::fixture::*;
 use crate::relays::among_relays;
@@ -28,7 +28,7 @@ fn a_leader_that_names_a_stranger_is_convicted_and_stops_nobody() {
 }
 
 #[test]
-fn a_leader_that_deals_crumbs_is_convicted() {
+fn a_leader_that_disperses_crumbs_is_convicted() {
     among_relays(&[FaultModel::Byzantine], |cluster| {
         let liar = cluster.leader().unwrap();
         cluster.conspire(&[liar], &[Kind::Crumbs]);
@@ -49,9 +49,9 @@ fn a_stranger_in_any_message_or_a_message_beyond_its_lane_convicts_its_sender() 
         let next_epoch = WireNote { body: vec![0; 2 << 10], ..WireNote::default() };
         let padding = Statement { claim: Claim::Panel((0..4).map(id).collect()), ..prepare };
         let padded = WireNote { votes: vec![cluster.pen(3).sign(epoch, padding)], ..WireNote::default() };
-        let circles = vec![Circle { relays: vec![id(0)], rest: (1..4).map(id).collect() }];
+        let groups = vec![RelayGroup { relays: vec![id(0)], rest: (1..4).map(id).collect() }];
         let one_relay_for_all =
-            Plan { start: 0, epoch, number: 0, dealt: 0, round: Round(0), after: Sequence(0), circles };
+            Plan { start: 0, epoch, number: 0, dispersed: 0, round: Round(0), after: Sequence(0), groups };
         for message in [
             vote(cluster, 3, epoch, prepare),
             heartbeat(Heartbeat { blamed: with_stranger, ..Heartbeat::default() }),
@@ -121,7 +121,7 @@ fn no_field_that_a_leader_changes_and_signs_again_stops_a_validator_or_the_chain
     }
 }
 
-/// Here the lies are also about plans, pieces, snapshots and the history that is mended.
+/// Here the lies are also about plans, shards, snapshots and the history that is mended.
 #[test]
 fn no_field_that_a_relay_or_a_source_of_history_changes_stops_a_validator() {
     for seed in 0..std::env::var("SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {

@@ -1,4 +1,4 @@
-//! Laggards that leave the live stream of pieces, and come back to it.
+//! Laggards that leave the live stream of shards, and come back to it.
 
 use switchyard_engine::wire::Message;
 
@@ -20,7 +20,7 @@ fn blocks_behind(cluster: &Cluster, machine: MachineId) -> u64 {
     cluster.newest().height.0 - cluster.height(machine).unwrap().0
 }
 
-/// Gives a victim a line that is too narrow for the stream, and returns it with the hardware that it had.
+/// Gives a victim an uplink that is too narrow for the stream, and returns it with the hardware that it had.
 fn narrow(Night { cluster, victims, .. }: &mut Night) -> (MachineId, Hardware) {
     let victim = *victims.iter().find(|&&victim| cluster.leader() != Some(victim)).unwrap();
     cluster.measure(seconds(1));
@@ -30,7 +30,7 @@ fn narrow(Night { cluster, victims, .. }: &mut Night) -> (MachineId, Hardware) {
 }
 
 #[test]
-fn a_validator_on_a_narrow_line_mostly_stays_near_and_returns_to_the_stream_once_it_can() {
+fn a_validator_on_a_narrow_uplink_mostly_stays_near_and_returns_to_the_stream_once_it_can() {
     let mut night = night();
     let ((victim, roomy), cluster) = (narrow(&mut night), &mut night.cluster);
     cluster.run_for(seconds(8));
@@ -51,7 +51,7 @@ fn a_validator_on_a_narrow_line_mostly_stays_near_and_returns_to_the_stream_once
 }
 
 #[test]
-fn a_validator_whose_line_cannot_carry_the_stream_keeps_up_by_fetching_until_the_quorum_needs_it() {
+fn a_validator_whose_uplink_cannot_carry_the_stream_keeps_up_by_fetching_until_the_quorum_needs_it() {
     let mut night = night();
     let ((victim, roomy), Night { mut cluster, homes, .. }) = (narrow(&mut night), night);
     let mut near_seconds = 0;

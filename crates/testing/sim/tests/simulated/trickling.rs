@@ -14,7 +14,7 @@ use crate::fixture::*;
 
 const LEADER: MachineId = 0;
 const STEP: Duration = millis(5);
-/// The victim pays in each of so many steps, which is for as long as it makes batches at its full pace.
+/// The victim pays in each of so many steps, which is for as long as it makes batches at its shortest interval.
 const QUEUE_STEPS: usize = 130;
 /// When the victim makes its last payment.
 const LAST_STEP: usize = 400;
@@ -109,8 +109,8 @@ fn start_gullible(setup: Setup) -> Cluster {
     cluster
 }
 
-/// Batches follow the pace of the last proposals, which a busy spell makes quick.
-fn at_full_pace(validators: usize) -> Cluster {
+/// Batches follow the interval of the last proposals, which a busy spell makes quick.
+fn at_shortest_interval(validators: usize) -> Cluster {
     let mut cluster = gullible(validators);
     for _ in 0..400 {
         cluster.pay(LEADER);
@@ -193,25 +193,25 @@ fn a_queue_that_is_served_a_few_batches_at_a_time_settles_at_49() {
 #[test]
 fn the_longest_queue_waits_little_longer_than_a_short_one() {
     for validators in [7, 13] {
-        assert!(longest_wait(at_full_pace(validators), 10, false) < seconds(25));
+        assert!(longest_wait(at_shortest_interval(validators), 10, false) < seconds(25));
     }
 }
 
 #[test]
 #[ignore = "slow"]
 fn the_longest_queue_waits_little_longer_than_a_short_one_at_49() {
-    assert!(longest_wait(at_full_pace(49), 5, false) < seconds(45));
+    assert!(longest_wait(at_shortest_interval(49), 5, false) < seconds(45));
 }
 
 #[test]
 fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little() {
-    assert!(longest_wait(at_full_pace(13), 10, true) < seconds(25));
+    assert!(longest_wait(at_shortest_interval(13), 10, true) < seconds(25));
 }
 
 #[test]
 #[ignore = "slow"]
 fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little_at_49() {
-    assert!(longest_wait(at_full_pace(49), 5, true) < seconds(45));
+    assert!(longest_wait(at_shortest_interval(49), 5, true) < seconds(45));
 }
 
 /// The victim earns room beyond its share, and fills it. The leader then commits so much else that the victim has earned none.

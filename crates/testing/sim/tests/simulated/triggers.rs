@@ -116,7 +116,7 @@ fn starve_validators(episode: &mut Episode) {
     episode.set_hardware(hardware());
 }
 
-fn narrow_lines(episode: &mut Episode) {
+fn narrow_uplinks(episode: &mut Episode) {
     episode.set_hardware(Hardware { uplink_mbit: 8.0, ..hardware() });
     (0..4).for_each(|_| _ = episode.run(seconds(1)));
     episode.set_hardware(hardware());
@@ -154,16 +154,16 @@ triggers! {
 
 #[test]
 #[ignore = "slow"]
-fn after_lines_were_narrow_under_hotstuff() {
-    recovers("hotstuff", wan5(), narrow_lines);
+fn after_uplinks_were_narrow_under_hotstuff() {
+    recovers("hotstuff", wan5(), narrow_uplinks);
 }
 
-/// A known issue. Pieces wait until they are dropped, and a full line has little room to make up for them. The bytes, and that
+/// A known issue. Shards wait until they are dropped, and a full uplink has little room to make up for them. The bytes, and that
 /// the waits become normal in the end, are asserted here. Only the result is expected to be false.
-fn recovers_from_narrow_lines_without_a_stop(protocol: &'static str) -> bool {
+fn recovers_from_narrow_uplinks_without_a_stop(protocol: &'static str) -> bool {
     let mut episode = Episode::start(protocol, wan5());
     let (calm, calm_bytes) = (episode.run(seconds(2)), episode.take_bytes());
-    narrow_lines(&mut episode);
+    narrow_uplinks(&mut episode);
     let has_stopped = episode.spans.iter().any(|second| second.committed_per_second() == 0);
     let is_normal = |waits: [Duration; 2]| (0..2).all(|crowd| waits[crowd] < calm[crowd] * 3 / 2);
     let after = [(); 8].map(|()| is_normal(episode.run(seconds(1))));
@@ -177,8 +177,8 @@ fn recovers_from_narrow_lines_without_a_stop(protocol: &'static str) -> bool {
 #[test]
 #[ignore = "slow"]
 #[should_panic(expected = "commits stop")]
-fn after_lines_were_narrow_under_a_steady_leader() {
-    let results = ["panel", "pbft", "raft"].map(recovers_from_narrow_lines_without_a_stop);
+fn after_uplinks_were_narrow_under_a_steady_leader() {
+    let results = ["panel", "pbft", "raft"].map(recovers_from_narrow_uplinks_without_a_stop);
     assert_eq!(results, [true; 3], "commits stop, or waits are not normal within 3 s");
 }
 

@@ -121,7 +121,7 @@ impl Banks {
         dir: &str,
     ) -> Adapter {
         let adapter = self.launch(command, folder, member, dir);
-        adapter.accept_any_loss();
+        adapter.accept_any_rollback();
         await_status(&adapter, 200);
         adapter
     }
@@ -233,24 +233,26 @@ pub fn inbox(bank: &Http, query: &str) -> Value {
     bank.get(&format!("/v1/iso20022/inbox?{query}")).json(200)
 }
 
-/// Reads on from the `cursor` until a letter has this `part`.
+/// Reads on from the `cursor` until a message has this `part`.
 #[track_caller]
-pub fn await_letter(bank: &Http, cursor: &mut String, part: &str) -> Value {
+pub fn await_inbox_message(bank: &Http, cursor: &mut String, part: &str) -> Value {
     loop {
         let page = inbox(bank, &format!("after={cursor}&wait=60"));
-        let letters = page["letters"].as_array().unwrap();
-        assert!(!letters.is_empty(), "no letter with {part} has come");
+        let inbox_messages = page["letters"].as_array().unwrap();
+        assert!(!inbox_messages.is_empty(), "no message with {part} has come");
         *cursor = page["cursor"].as_str().unwrap().into();
-        if let Some(letter) = letters.iter().find(|its| its["message"].as_str().unwrap().contains(part)) {
-            return letter.clone();
+        if let Some(inbox_message) =
+            inbox_messages.iter().find(|its| its["message"].as_str().unwrap().contains(part))
+        {
+            return inbox_message.clone();
         }
     }
 }
 
-/// Sends a pacs.008, and waits for its letter. The thread gives the payer's report.
+/// Sends a pacs.008, and waits for its message. The thread gives the payer's report.
 pub fn hold(payer: &Http, payee: &Http, message: String) -> JoinHandle<String> {
     let (payer, mut cursor) = (payer.clone(), inbox(payee, "after=now")["cursor"].as_str().unwrap().into());
     let paying = spawn(move || send(&payer, &message));
-    await_letter(payee, &mut cursor, "FIToFICstmrCdtTrf");
+    await_inbox_message(payee, &mut cursor, "FIToFICstmrCdtTrf");
     paying
 }

@@ -113,9 +113,9 @@ impl Core {
                 Duration::from_secs_f64(bytes as f64 * seconds_per_byte).max(own.time_to_copy(committee));
             if !own.reach.is_everybody()
                 && (own.is_old(now, committee) || showing.afford(now, own.submitted + patience, price))
-                && self.peers.line.afford_resending(now, bytes * committee.size())
+                && self.peers.uplink.afford_resending(now, bytes * committee.size())
             {
-                let is_news = is_unproposed && own.reach != Reach::Dealt;
+                let is_news = is_unproposed && own.reach != Reach::Dispersed;
                 (own.reach, own.resend) = (Reach::Everybody, now + RESEND_FIRST);
                 match is_news {
                     true => own.send(me, &mut self.outbox),
@@ -175,7 +175,7 @@ impl Core {
                 let copies = if own.reach.is_everybody() { self.peers.committee().size() } else { 1 };
                 if self
                     .peers
-                    .line
+                    .uplink
                     .afford_resending(now, own.batch.bytes().len().min(WHOLE_BYTES_MAX) * copies)
                 {
                     reminders.add(own, me, &mut self.outbox);

@@ -1,6 +1,10 @@
-//! Parcels that cite holds, and what the night's submissions take in them.
+//! Payloads that cite holds, and what the night's submissions take in them.
 
 use switchyard_crypto::HashDomain;
+use switchyard_types::{
+    AccountId, Action, BatchRef, Content, Digest, GenerationMark, Line, LineDetail, Operation,
+    ProposalContent, PublicKey, Submission, SubmissionId, Terms, Timestamp, Transfer, hold_id,
+};
 
 use super::*;
 use crate::budget::{HOLDS_BYTES_MAX, STRAY_HOLDS_BYTES_MAX};
@@ -62,15 +66,15 @@ impl Network {
         network
     }
 
-    /// Returns who has read it, and its length in a parcel.
-    fn deal_turn(&mut self, turn: u64) -> (usize, usize) {
+    /// Returns who has read it, and its length in a payload.
+    fn disperse_turn(&mut self, turn: u64) -> (usize, usize) {
         let origin = [PAYEES_ORIGIN, ORIGIN][turn as usize % 2];
         let (mut outbox, epoch, router) =
             (Outbox::default(), self.epoch(), &mut self.routers[origin.index()]);
         assert!(router.prepare_batch(self.now, epoch, &mut outbox));
-        router.deal(self.now, Parcel::Batch(batch(turn), BatchNumber(turn)));
+        router.disperse(self.now, Payload::Batch(batch(turn), BatchNumber(turn)));
         let (readers, router) = (self.carry(origin, outbox).len(), &self.routers[origin.index()]);
-        (readers, router.hands[&origin].parcel(router.dealt).unwrap().shape.parcel_bytes)
+        (readers, router.hands[&origin].payload(router.dispersed).unwrap().shape.payload_bytes)
     }
 
     fn commit_turn(&mut self, turn: u64, laggards: &[ValidatorId]) {
@@ -96,7 +100,7 @@ impl Network {
     fn warm_up(&mut self) -> u64 {
         for turn in 1..=40 {
             self.now = self.now + ms(if turn == 30 { 500 } else { 10 });
-            assert_eq!(self.deal_turn(turn).0, VALIDATORS - 1);
+            assert_eq!(self.disperse_turn(turn).0, VALIDATORS - 1);
             self.commit_turn(turn, &[]);
         }
         41
@@ -104,11 +108,11 @@ impl Network {
 }
 
 #[test]
-fn a_submission_of_the_night_takes_under_120_bytes_in_a_parcel_and_under_136_in_pieces() {
+fn a_submission_of_the_night_takes_under_120_bytes_in_a_payload_and_under_136_in_shards() {
     let mut network = Network::with_busy_origins();
     let turn = network.warm_up();
     network.sent_bytes.fill(0);
-    let (_, bytes) = network.deal_turn(turn);
+    let (_, bytes) = network.disperse_turn(turn);
     let [each, received] = [bytes, network.sent_bytes.iter().sum::<usize>() / (VALIDATORS - 1)]
         .map(|bytes| bytes as f64 / (3 * EACH) as f64);
     assert!(each < 120.0 && received < 136.0, "{each} and {received}");
@@ -118,10 +122,10 @@ fn a_submission_of_the_night_takes_under_120_bytes_in_a_parcel_and_under_136_in_
 fn holds_are_cited_only_once_they_have_committed_and_while_no_peer_speaks_wire_version_8() {
     let mut network = Network::with_busy_origins();
     let turn = network.warm_up();
-    let (cited, uncommitted) = (network.deal_turn(turn).1, network.deal_turn(turn + 1).1);
+    let (cited, uncommitted) = (network.disperse_turn(turn).1, network.disperse_turn(turn + 1).1);
     network.commit_turn(turn + 1, &[]);
-    network.routers.iter_mut().for_each(|router| router.company.is_dated = true);
-    let dated = network.deal_turn(turn + 2).1;
+    network.routers.iter_mut().for_each(|router| router.peer_view.is_dated = true);
+    let dated = network.disperse_turn(turn + 2).1;
     assert!(uncommitted.min(dated) > cited + EACH as usize * 75, "{cited} {uncommitted} {dated}");
 }
 
@@ -131,11 +135,11 @@ fn a_validator_that_has_missed_a_batch_reads_all_that_followed_once_it_has_fetch
     let missed = network.warm_up();
     let absent = Router::new(ValidatorId(0), Committee::new(VALIDATORS), 1);
     let present = std::mem::replace(&mut network.routers[0], absent);
-    network.deal_turn(missed);
+    network.disperse_turn(missed);
     network.routers[0] = present;
     for turn in missed..missed + 3 {
         network.commit_turn(turn, &[ValidatorId(0)]);
-        network.deal_turn(turn + 1);
+        network.disperse_turn(turn + 1);
     }
     let (router, mut read) = (&mut network.routers[0], Vec::new());
     assert!(router.hands[&ORIGIN].awaits_holds());
@@ -149,21 +153,21 @@ fn a_validator_that_has_missed_a_batch_reads_all_that_followed_once_it_has_fetch
 }
 
 #[test]
-fn a_validator_that_rejoins_the_stream_reads_parcels_that_cite_what_it_fetched_before() {
+fn a_validator_that_rejoins_the_stream_reads_payloads_that_cite_what_it_fetched_before() {
     let (mut network, laggard) = (Network::with_busy_origins(), ValidatorId(0));
-    network.routers.iter_mut().for_each(|router| router.company.live.remove(laggard));
-    network.routers[0].company.is_rejoining = true;
-    assert_eq!(network.deal_turn(1).0, VALIDATORS - 2);
+    network.routers.iter_mut().for_each(|router| router.peer_view.live.remove(laggard));
+    network.routers[0].peer_view.is_rejoining = true;
+    assert_eq!(network.disperse_turn(1).0, VALIDATORS - 2);
     network.routers[0].note_fetched(&batch(1));
     network.routers[0].forget_old_holds(network.now);
     code(&mut network.routers[0], network.now, &network.epochs, &mut Outbox::default()).unwrap();
     network.commit_turn(1, &[]);
     network.now = network.now + TICK;
-    network.routers.iter_mut().for_each(|router| _ = router.company.live.insert(laggard));
-    // The payees' origin has dealt nothing yet, and learns what it may cite only as an author.
-    network.deal_batch(PAYEES_ORIGIN, 20_000);
+    network.routers.iter_mut().for_each(|router| _ = router.peer_view.live.insert(laggard));
+    // The payees' origin has dispersed nothing yet, and learns what it may cite only as an author.
+    network.disperse_batch(PAYEES_ORIGIN, 20_000);
     network.routers[PAYEES_ORIGIN.index()].note_committed(&[batch(1)]);
-    assert_eq!(network.deal_turn(2).0, VALIDATORS - 1);
+    assert_eq!(network.disperse_turn(2).0, VALIDATORS - 1);
 }
 
 #[test]
@@ -171,9 +175,9 @@ fn liars_that_keep_leaving_and_rejoining_do_not_keep_the_keys_travelling() {
     let mut network = Network::with_busy_origins();
     let first = network.warm_up();
     let mut bytes_of = |turns: std::ops::Range<u64>, liars: &[u16]| {
-        let deal = |turn: u64| {
+        let dispersal = |turn: u64| {
             network.now = network.now + TICK / 2;
-            for live in network.routers.iter_mut().map(|router| &mut router.company.live) {
+            for live in network.routers.iter_mut().map(|router| &mut router.peer_view.live) {
                 liars.iter().for_each(|&liar| _ = live.insert(ValidatorId(liar)));
                 liars
                     .iter()
@@ -181,59 +185,59 @@ fn liars_that_keep_leaving_and_rejoining_do_not_keep_the_keys_travelling() {
                     .take(1)
                     .for_each(|&liar| live.remove(ValidatorId(liar)));
             }
-            let (_, bytes) = network.deal_turn(turn);
+            let (_, bytes) = network.disperse_turn(turn);
             network.commit_turn(turn, &[]);
             bytes
         };
-        turns.map(deal).skip(40).sum::<usize>()
+        turns.map(dispersal).skip(40).sum::<usize>()
     };
     let [calm, troubled] = [bytes_of(first..first + 80, &[]), bytes_of(first + 80..first + 160, &[10, 11])];
     assert!(troubled < calm * 21 / 20, "{troubled} bytes against {calm}");
 }
 
 #[test]
-fn news_of_holds_takes_its_room_from_the_parcels() {
+fn news_of_holds_takes_its_room_from_the_payloads() {
     let mut network = Network::with_busy_origins();
     let epoch = network.epoch();
     let (leader, outbox) = (&mut network.routers[LEADER.index()], &mut Outbox::default());
     assert!(leader.open(network.now, epoch, Round(0), outbox));
     for turn in 1..300 {
-        leader.deal(network.now, Parcel::Batch(batch(turn), BatchNumber(turn)));
+        leader.disperse(network.now, Payload::Batch(batch(turn), BatchNumber(turn)));
         code(leader, network.now, &network.epochs, outbox).unwrap();
     }
     leader.note_committed(&Vec::from_iter((1..40).map(batch)));
-    assert!(leader.bytes() <= ALL_PIECES_BYTES_MAX, "it holds {} bytes", leader.bytes());
+    assert!(leader.bytes() <= ALL_SHARDS_BYTES_MAX, "it holds {} bytes", leader.bytes());
 }
 
 #[test]
-fn a_batch_that_a_busy_liar_deals_to_one_origin_alone_keeps_nobody_from_reading_that_origins() {
+fn a_batch_that_a_busy_liar_disperses_to_one_origin_alone_keeps_nobody_from_reading_that_origins() {
     let mut network = Network::with_busy_origins();
     let turn = network.warm_up();
     let others = (0..VALIDATORS as u16).map(ValidatorId).filter(|its| ![ORIGIN, PAYEES_ORIGIN].contains(its));
     let (mut outbox, liar) = (Outbox::default(), &mut network.routers[ORIGIN.index()]);
-    liar.deal(network.now, Parcel::Batch(batch(turn), BatchNumber(turn)));
+    liar.disperse(network.now, Payload::Batch(batch(turn), BatchNumber(turn)));
     code(liar, network.now, &network.epochs, &mut outbox).unwrap();
     let origin = &mut network.routers[PAYEES_ORIGIN.index()];
     for (_, frame) in sends(ORIGIN, outbox) {
         take(origin, network.now, (ORIGIN, &frame), &network.epochs, &mut Outbox::default()).unwrap();
     }
     network.commit_turn(turn, &[]);
-    let (readers, bytes) = network.deal_turn(turn + 1);
+    let (readers, bytes) = network.disperse_turn(turn + 1);
     assert!(readers == others.count() + 1 && bytes < 120 * 3 * EACH as usize, "{readers} {bytes}");
 }
 
 #[test]
-fn a_leaders_own_parcels_and_the_holds_leave_room_for_an_origins() {
+fn a_leaders_own_payloads_and_the_holds_leave_room_for_an_origins() {
     let mut network = Network::with_busy_origins();
     let (turn, epoch) = (network.warm_up(), network.epoch());
     let (leader, outbox) = (&mut network.routers[LEADER.index()], &mut Outbox::default());
     assert!(leader.open(network.now, epoch, Round(0), outbox));
     for turn in 100..400 {
-        leader.deal(network.now, Parcel::Batch(batch(turn), BatchNumber(turn)));
+        leader.disperse(network.now, Payload::Batch(batch(turn), BatchNumber(turn)));
         code(leader, network.now, &network.epochs, outbox).unwrap();
     }
-    assert!(leader.bytes() <= ALL_PIECES_BYTES_MAX && leader.coding.holds_bytes > HOLDS_BYTES_MAX * 9 / 10);
-    assert_eq!(network.deal_batch(ORIGIN, 60_000).len(), VALIDATORS - 1);
+    assert!(leader.bytes() <= ALL_SHARDS_BYTES_MAX && leader.coding.holds_bytes > HOLDS_BYTES_MAX * 9 / 10);
+    assert_eq!(network.disperse_batch(ORIGIN, 60_000).len(), VALIDATORS - 1);
     assert!(
         network.routers[LEADER.index()].hands[&ORIGIN].keys.bytes() > 0,
         "it has lost the keys of turn {turn}"
@@ -254,28 +258,28 @@ fn holds_stay_within_their_room_and_strays_push_out_no_others() {
 }
 
 #[test]
-fn a_damaged_parcel_that_cites_gives_no_other_batch() {
+fn a_damaged_payload_that_cites_gives_no_other_batch() {
     let (mut holds, shape) = (RecentHolds::default(), |contents: &[u8]| Shape::of(contents.len()).unwrap());
     holds.add(Time(0), &batch(1), Source::Stream);
     holds.note_commit(batch(1).id());
     let accepting = Batch::of(&Vec::from_iter((EACH..EACH + 70).map(acceptance))).unwrap();
-    let (network, parcel) = (Network::new(), Parcel::Batch(accepting, BatchNumber(1)));
-    let whole = parcel.contents_citing(Time(0), &mut Default::default(), &holds);
-    assert!(whole.len() < parcel.bytes() / 2);
+    let (network, payload) = (Network::new(), Payload::Batch(accepting, BatchNumber(1)));
+    let whole = payload.contents_citing(Time(0), &mut Default::default(), &holds);
+    assert!(whole.len() < payload.bytes() / 2);
     for place in (0..whole.len()).step_by(7).chain([whole.len()]) {
         let mut damaged = whole.clone();
         damaged.get_mut(place).into_iter().for_each(|byte| *byte ^= 1 << (place % 8));
         let (shape, frames) = (shape(&damaged), network.cut(1, damaged));
-        let read = Parcel::rebuild(shape, |index| Some(&frames[index]), (&mut Default::default(), &holds));
+        let read = Payload::rebuild(shape, |index| Some(&frames[index]), (&mut Default::default(), &holds));
         assert!(
             read.ok()
                 .and_then(Result::ok)
-                .map_or(place < whole.len(), |its| its.batches() == parcel.batches())
+                .map_or(place < whole.len(), |its| its.batches() == payload.batches())
         );
     }
 }
 
-/// The pinned frames do not show how a parcel is cut and proved, or how its batches are abridged. Packing is left out, since
+/// The pinned frames do not show how a payload is cut and proved, or how its batches are abridged. Packing is left out, since
 /// its bytes may change with the compressor's release.
 #[test]
 fn wire_version_9_keeps_its_shapes_covers_and_citations() {
@@ -284,7 +288,7 @@ fn wire_version_9_keeps_its_shapes_covers_and_citations() {
     let (id, key) = (Digest([4; 32]), &network.key);
     let frames = [5_000, 32 << 10, (32 << 10) + 1, 400_000].map(|bytes| {
         let contents = (0..bytes).map(|place| (place % 251) as u8).collect();
-        Piece::cut_to(&id, key, label, Shape::new(bytes, true).unwrap(), contents).concat()
+        Shard::cut_to(&id, key, label, Shape::new(bytes, true).unwrap(), contents).concat()
     });
     let mut holds = RecentHolds::default();
     holds.add(Time(0), &batch(1), Source::Stream);
@@ -292,4 +296,32 @@ fn wire_version_9_keeps_its_shapes_covers_and_citations() {
     let abridged = crate::wire::Abridger::default().abridge_citing(Time(0), &[batch(2)], &holds);
     let digests = [domain.hash_value(&frames), domain.hash_value(&abridged)];
     assert_eq!(digests.map(|digest| hex::encode(&digest.0[..8])), ["423ae470ec3bcc21", "97e490fc79c2d30f"]);
+}
+
+/// A known issue. All streams' holds share one room, which a busy liar can fill at some validators alone.
+#[test]
+#[should_panic(expected = "must fetch an honest origin's batch")]
+fn holds_that_a_busy_liar_disperses_to_one_validator_do_not_keep_it_from_reading_an_honest_origins_payload() {
+    let mut network = Network::with_busy_origins();
+    let (turn, epoch, liar) = (network.warm_up(), network.epoch(), ValidatorId(5));
+    network.routers[0].busy.insert(liar);
+    let mut outbox = Outbox::default();
+    assert!(network.routers[liar.index()].prepare_batch(network.now, epoch, &mut outbox));
+    network.carry(liar, outbox);
+    // That is about a second of what a busy origin may disperse.
+    for number in 1_000..1_350 {
+        let (mut outbox, router) = (Outbox::default(), &mut network.routers[liar.index()]);
+        router.disperse(network.now, Payload::Batch(batch(number), BatchNumber(number)));
+        code(router, network.now, &network.epochs, &mut outbox).unwrap();
+        let victim = &mut network.routers[0];
+        victim.hands.get_mut(&liar).unwrap().ration.note_commit(batch(number).bytes().len());
+        for (_, frame) in sends(liar, outbox) {
+            take(victim, network.now, (liar, &frame), &network.epochs, &mut Outbox::default()).unwrap();
+        }
+    }
+    assert_eq!(
+        network.disperse_turn(turn).0,
+        VALIDATORS - 1,
+        "the victim must fetch an honest origin's batch"
+    );
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use switchyard_types::{EpochChain, Handoffs, Outcome, Timestamp};
 
 use super::*;
 use crate::GivenUp;

@@ -1,5 +1,6 @@
 //! The published vectors, which the Python tests check too. They pin the formats of crates/types/README.md.
 
+mod additions;
 mod operations;
 mod write;
 

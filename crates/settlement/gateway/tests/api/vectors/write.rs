@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use switchyard_replica::Settings;
 use switchyard_types::*;
 
-use super::{genesis_case, operations, path, proves, transfers_case};
+use super::{additions, genesis_case, operations, path, proves, transfers_case, vectors};
 use crate::chain::*;
 
 /// The order of the base point, little-endian.
@@ -13,19 +13,28 @@ const GROUP_ORDER: &str = "edd3f55c1a631258d69cf7a2def9de14000000000000000000000
 #[test]
 #[ignore = "it overwrites the published vectors"]
 fn write_vectors() {
-    // Later versions sign submissions as version 3 does.
-    let newer = |version| {
-        let own =
-            vectors_of(version).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
-        own.map(move |(name, value)| (format!("{version}/{name}"), value))
-    };
-    let older = vectors_of(3).map(|(name, value)| (name.to_owned(), value));
-    for (name, value) in [4, 5].into_iter().flat_map(newer).chain(older) {
+    for (name, value) in made_now() {
         std::fs::write(path(&name), format!("{value:#}\n")).unwrap();
     }
 }
 
-fn vectors_of(version: u32) -> [(&'static str, Value); 5] {
+/// Their headers commit to the state, so this pins the rules and the state's bytes too.
+#[test]
+fn this_release_still_makes_the_published_vectors() {
+    for (name, value) in made_now() {
+        assert!(value == vectors(&name), "{name} has changed, and that takes a new version");
+    }
+}
+
+/// Those of version 4 come from a build that took no notes of issues yet, so they only have to verify.
+fn made_now() -> impl Iterator<Item = (String, Value)> {
+    // Later versions sign submissions as version 3 does.
+    let newer = vectors_of(5).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
+    let older = vectors_of(3).into_iter().map(|(name, value)| (name.to_owned(), value));
+    newer.map(|(name, value)| (format!("5/{name}"), value)).chain(older)
+}
+
+fn vectors_of(version: u32) -> Vec<(&'static str, Value)> {
     let genesis = Genesis::clone(&Chain::new().genesis).with_test_currencies(&[("EUR".into(), 2)]);
     let genesis = Genesis { version, ..genesis };
     let mut chain = Chain::founded(genesis, Settings::default());
@@ -39,13 +48,15 @@ fn vectors_of(version: u32) -> [(&'static str, Value); 5] {
     let short = Genesis { name: long_name, accounts: many.collect(), ..founded.clone() }.shortened().unwrap();
     let [test, founded, short] = [&*chain.genesis, &founded, &short].map(genesis_case);
     let lines = operations::settle_every_kind(&mut chain);
-    [
+    let mut files = vec![
         ("genesis", json!({"test": test, "founded": founded, "short": short})),
         ("submissions", submissions(&mut chain, &lines)),
         ("signatures", signatures(&chain.genesis)),
         ("receipts", receipts(&mut chain, lines)),
         ("accounts", accounts_at_tip(&chain)),
-    ]
+    ];
+    files.extend((version == 5).then(|| ("additions", additions::make(&chain.genesis))));
+    files
 }
 
 pub fn hex_of(value: &impl borsh::BorshSerialize) -> String {
@@ -107,7 +118,7 @@ fn submissions(chain: &mut Chain, lines: &[(&str, Receipt)]) -> Value {
     })
 }
 
-fn approved<M: Approvable>(chain: &Chain, motion: M) -> Box<Approved<M>> {
+pub fn approved<M: Approvable>(chain: &Chain, motion: M) -> Box<Approved<M>> {
     let approve =
         |member| (member, motion.approve(chain.epochs.generation(), &TEST.key(TestKey::Operator(member))));
     let approvals = chain.genesis.committee().validators().map(approve).collect();

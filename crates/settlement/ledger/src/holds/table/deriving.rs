@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use switchyard_parallel as parallel;
-use switchyard_types::*;
+use switchyard_types::{HoldRecord, HoldRoom, Table};
 
 use super::{Derived, HOLD_CELL_BYTES, spares_in};
 use crate::holds::queue::{Group, Queue, cells_of};

@@ -40,7 +40,7 @@ fn start(seed: u64) -> Draw {
     draw
 }
 
-/// Those of a few drawn submissions that a validator would decode. A lying leader orders them whatever the door says.
+/// Those of a few drawn submissions that a validator would decode. A lying leader orders them whatever the admission queue says.
 fn lawful_submissions(draw: &mut Draw) -> Vec<Submission> {
     let drawn = (0..12).map(|_| draw.submission());
     let lawful: Vec<_> = drawn.filter(|drawn| drawn.content.check_limits().is_ok()).collect();

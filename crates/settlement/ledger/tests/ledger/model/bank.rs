@@ -6,7 +6,7 @@ use switchyard_ledger::Capacity;
 use switchyard_types::Outcome::*;
 use switchyard_types::*;
 
-use super::{DAY, SECOND};
+use super::{ANY_SALT, DAY, SECOND};
 use crate::chain::MEMBERS;
 
 #[derive(Clone)]
@@ -17,7 +17,7 @@ pub struct Bank {
     pub records: BTreeMap<Digest, HoldRecord>,
     /// The ended ones that have left `records`, named or not.
     pub forgotten: BTreeMap<Digest, HoldRecord>,
-    /// The deals that had a record at the last loss.
+    /// The deals that had a record at the last rollback.
     pub stale: Vec<HoldRecord>,
     /// The line that has placed each hold, and the version then.
     pub placings: BTreeMap<HoldId, (Line, FormatVersion)>,
@@ -357,7 +357,7 @@ impl Bank {
 
     /// The workload never has more overdue at once than a proposal may release.
     pub fn expire(&mut self) -> Vec<Release> {
-        let mut releases = Vec::new();
+        let (mut releases, salt) = (Vec::new(), (self.version >= FormatVersion::V5).then_some(ANY_SALT));
         for HoldRecord { id, kind, .. } in
             Vec::from_iter(self.open_records().filter(|its| its.until.0 < self.now))
         {
@@ -371,7 +371,7 @@ impl Bank {
                     } else {
                         HoldLabels::BLANK
                     };
-                    releases.push(Release { payer, payee, amount, hold: id, labels });
+                    releases.push(Release { payer, payee, amount, hold: id, labels, salt });
                 }
                 HoldKind::Share { account, amount } => {
                     self.records.remove(&id);
@@ -382,6 +382,7 @@ impl Bank {
                         amount,
                         hold: share_id(id, account),
                         labels: HoldLabels::BLANK,
+                        salt,
                     });
                 }
             }

@@ -13,6 +13,8 @@ use crate::chain::{PROTOCOLS, WEAK_KEY, key};
 
 const SECOND: u64 = 1_000_000;
 const DAY: u64 = 24 * 3600 * SECOND;
+/// A salt is a hash, so the model knows only whether a release has one.
+const ANY_SALT: LineSalt = [1; 16];
 
 /// An included submission.
 pub struct Use {
@@ -150,7 +152,9 @@ impl Expected {
             fates,
             outcomes,
             batches_used,
-            releases,
+            releases: Vec::from_iter(
+                releases.iter().map(|its| Release { salt: its.salt.and(Some(ANY_SALT)), ..*its }),
+            ),
             starts,
         }
     }
@@ -243,8 +247,8 @@ impl Model {
             }
             expected.batches_used += 1;
         }
-        match proposal.loss() {
-            Some(loss) => {
+        match proposal.rollback() {
+            Some(rollback) => {
                 if self.epoch.version >= FormatVersion::V5 {
                     self.bank.suspended = self.epoch.committee().validators().collect();
                 }
@@ -253,7 +257,7 @@ impl Model {
                 }
                 self.bank
                     .accounts
-                    .resize(self.bank.accounts.len().max(loss.next_account as usize), Account::RETIRED);
+                    .resize(self.bank.accounts.len().max(rollback.next_account as usize), Account::RETIRED);
                 self.bank
                     .currencies
                     .iter_mut()

@@ -12,7 +12,10 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use switchyard_client::{Hold, HoldAnswer, Job, now};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, After, Deal, Line, MemberOrder, Operation, Party, Submission, Terms, TestKey,
+    Timestamp, Transfer,
+};
 pub use teller::Teller;
 use tokio::time::sleep;
 
@@ -274,7 +277,7 @@ impl Customer {
         Some(())
     }
 
-    /// It is always the same account, so that a thaw which a loss has undone is soon given again.
+    /// It is always the same account, so that a thaw which a rollback has undone is soon given again.
     async fn freeze_and_thaw(&mut self) -> Option<()> {
         let account = AccountId(1);
         let member = switchyard_harness::holder(self.scene.committee(), account);

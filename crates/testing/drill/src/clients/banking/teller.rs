@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use switchyard_client::{Answered, Error, Hold, HoldAnswer, Job, Keys, LineResult, Payment, Proofs};
-use switchyard_types::*;
+use switchyard_types::{
+    AccountId, Action, Content, Currency, Deal, Height, HoldId, HoldState, LineRef, NetworkId, PublicKey,
+    Scope, Submission, SubmissionId, Timestamp, Transfer, ValidatorId, limits,
+};
 
 use crate::record::{Answer, Call, Event, Failure, FinalLine, Inventory, Route, Told, Write};
 use crate::scene::Scene;
@@ -132,7 +135,7 @@ impl Teller {
         self.call(|_| self.0.client.latest_accounts(ids), tell).await;
     }
 
-    /// Reads the currencies, and has the issuers resume those that a loss has paused.
+    /// Reads the currencies, and has the issuers resume those that a rollback has paused.
     pub async fn resume_currencies(&self) {
         let read = self.call(|_| self.0.client.currencies(), |read| Told::Currencies(read.clone())).await;
         for currency in read.unwrap_or_default() {

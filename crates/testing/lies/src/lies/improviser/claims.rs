@@ -1,7 +1,7 @@
 //! What a heartbeat can be made to say. Nobody can check any of it.
 
 use switchyard_engine::wire::{Heartbeat, Overdue};
-use switchyard_types::*;
+use switchyard_types::{BatchId, BatchRef, Digest, ValidatorId};
 
 use super::habit::{Aim, Target, size};
 use super::scene::Scene;
@@ -22,9 +22,9 @@ pub enum Claim {
     Clock(i64),
     /// Its processor is so many microseconds late.
     Strain(u32),
-    /// It has dealt so many more parcels than it has.
-    Dealt(u64),
-    /// These withhold their batches, and their pieces.
+    /// It has dispersed so many more payloads than it has.
+    Dispersed(u64),
+    /// These withhold their batches, and their shards.
     Withholders(Aim),
     /// It holds the late batches of these origins.
     Overdue {
@@ -61,7 +61,7 @@ impl Claim {
                 available,
             },
             8 => Self::Strain(size(dice, u32::MAX.into()) as u32),
-            9 => Self::Dealt(size(dice, u64::MAX)),
+            9 => Self::Dispersed(size(dice, u64::MAX)),
             10 => Self::OwnOverdue,
             _ => Self::Distances([(); 2].map(|()| [dice.pick(DISTANCES), dice.pick(DISTANCES)])),
         }
@@ -78,7 +78,7 @@ impl Claim {
             }
             Self::Clock(us) => heartbeat.wall_clock.0 = heartbeat.wall_clock.0.saturating_add_signed(us),
             Self::Strain(us) => heartbeat.strain_us = us,
-            Self::Dealt(more) => heartbeat.dealt = heartbeat.dealt.saturating_add(more),
+            Self::Dispersed(more) => heartbeat.dispersed = heartbeat.dispersed.saturating_add(more),
             Self::Withholders(aim) => {
                 heartbeat.withholders =
                     pen.cast.honest.iter().filter(|&peer| scene.hits(pen, aim, peer)).collect();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_types::limits::{MEMO_BYTES_MAX, PROPOSAL_BYTES_MAX};
-use switchyard_types::*;
+use switchyard_types::{BatchId, BatchRef, Proposal, ProposalContent, Timestamp};
 
 use super::habit::{Aim, Target, size};
 use super::scene::Scene;

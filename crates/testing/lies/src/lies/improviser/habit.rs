@@ -123,7 +123,7 @@ impl Subject {
             Message::Fetched(..) | Message::Bundle(_) | Message::Proposals { .. } | Message::Stored(_) => {
                 Self::Answer
             }
-            Message::Piece(_) | Message::Quorum { .. } => Self::Relayed,
+            Message::Shard(_) | Message::Quorum { .. } => Self::Relayed,
             _ => Self::Other,
         }
     }

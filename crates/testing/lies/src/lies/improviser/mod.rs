@@ -14,10 +14,10 @@ use habit::{Subject, size};
 use reuse::Scrapbook;
 use scene::Scene;
 use switchyard_engine::wire::{BatchNumber, Message, WireNote};
-use switchyard_types::*;
+use switchyard_types::{Proposal, ProposalId, ValidatorId, encode};
 
 use super::{Lie, Metronome};
-use crate::pen::{Letter, Pen};
+use crate::pen::{Envelope, Pen};
 
 const GARBLED_PERCENT: u32 = 20;
 
@@ -150,7 +150,7 @@ fn aimed_at(pen: &Pen, scene: &Scene, habit: &Habit) -> Vec<ValidatorId> {
 
 /// Sends a message as it is, which no other lie then changes.
 fn post(pen: &mut Pen, delay: Duration, to: &[ValidatorId], message: &Message) {
-    pen.post(delay, Letter { to: to.to_vec(), lane: message.lane(), frame: message.encode() });
+    pen.post(delay, Envelope { to: to.to_vec(), lane: message.lane(), frame: message.encode() });
 }
 
 fn garble(pen: &mut Pen, message: Message) -> Message {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use switchyard_engine::wire::{Message, WireNote};
 use switchyard_protocol::backstop::{self, ROUNDS_PER_TURN};
-use switchyard_types::*;
+use switchyard_types::{EpochNumber, Round, Slot, ValidatorId, Vote};
 
 use super::habit::delay;
 use super::scene::Scene;

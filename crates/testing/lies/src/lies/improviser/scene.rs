@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use switchyard_engine::wire::Message;
 use switchyard_hotstuff::Rota;
 use switchyard_protocol::backstop;
-use switchyard_types::*;
+use switchyard_types::{BatchRef, Claim, Committee, Digest, Round, Statement, ValidatorId, ValidatorSet};
 
 use super::habit::{Aim, Habit, Target, When};
 use crate::Dice;
