@@ -17,14 +17,17 @@ pub struct Alias {
 impl Alias {
     pub fn make(real: &Path) -> io::Result<Self> {
         let alias = Self { folder: real.with_extension("opening"), real: real.into() };
-        unless_missing(fs::remove_dir_all(&alias.folder))?;
+        unless(ErrorKind::NotFound, fs::remove_dir_all(&alias.folder))?;
         fs::create_dir(&alias.folder)?;
-        // SQLite makes the third file again from the log.
-        for ending in &ENDINGS[..2] {
-            unless_missing(fs::hard_link(
-                alias.real.with_extension(ending),
-                alias.path().with_extension(ending),
-            ))?;
+        // Whatever else is left belongs to a database that has been removed.
+        if !real.try_exists()? {
+            return Ok(alias);
+        }
+        // Another program that has the database open, or opens it now, must have the same three files.
+        for ending in ENDINGS {
+            let real = real.with_extension(ending);
+            unless(ErrorKind::AlreadyExists, File::create_new(&real).map(drop))?;
+            unless(ErrorKind::NotFound, fs::hard_link(real, alias.path().with_extension(ending)))?;
         }
         Ok(alias)
     }
@@ -51,6 +54,6 @@ impl Drop for Alias {
     }
 }
 
-fn unless_missing(done: io::Result<()>) -> io::Result<()> {
-    done.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+fn unless(harmless: ErrorKind, done: io::Result<()>) -> io::Result<()> {
+    done.or_else(|error| if error.kind() == harmless { Ok(()) } else { Err(error) })
 }

@@ -6,7 +6,10 @@
 //!    written gets it at its first read, and the check of the [seal](super::seal) reads all that are in use. A page that reads
 //!    otherwise fails, and so does every read after it.
 //! 2. The log's index, which says where the newest version of each page is. SQLite would keep it in the `-shm` file. That file
-//!    now serves only for locks, and for other programs' queries.
+//!    now serves only for locks, and for [other programs'](super::outsiders) queries.
+//!
+//! It also makes a sync of the log vouch for all commits in it. Linux counts a page as clean once its sync has failed, and SQLite
+//! ends a log at its first hole. So the first sync of a process, and the first after a failure, write those commits again.
 #![allow(unsafe_code)]
 
 use std::ffi::{CString, c_char, c_int, c_void};
@@ -15,17 +18,26 @@ use std::ops::Deref;
 use std::path::Path;
 use std::ptr;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use foldhash::quality::RandomState;
 use parking_lot::{Mutex, RwLock};
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
 
+use super::outsiders::Outsiders;
+
 pub const PAGE_BYTES: usize = 4096;
+const LOG_HEADER_BYTES: usize = 32;
+/// A frame of the log is this and a page.
+const FRAME_HEADER_BYTES: usize = 24;
 /// The log's index begins with two copies of its header.
 const INDEX_HEADER_BYTES: usize = 96;
+/// The word of that header which counts the committed frames.
+const FRAME_COUNT_WORD: usize = 4;
 const WRITE_LOCK: c_int = 0;
+/// A checkpoint has it exclusively while it writes the main file.
+const MAIN_FILE_LOCK: c_int = 3;
 
 /// That of one database.
 pub struct CheckedFiles {
@@ -38,6 +50,10 @@ pub struct CheckedFiles {
     checksums: [RwLock<Vec<u64>>; 2],
     log_index: Mutex<Vec<Vec<AtomicU32>>>,
     is_altered: AtomicBool,
+    /// This process has synced the log, and its last sync has not failed.
+    is_log_sound: AtomicBool,
+    /// Closing its file ends the process's locks on that, so it must outlast all connections.
+    pub outsiders: OnceLock<Outsiders>,
 }
 
 // SAFETY: Only SQLite writes through the two pointers, under its own lock.
@@ -85,8 +101,8 @@ impl CheckedFiles {
                 ..std::mem::zeroed()
             }));
             ffi::sqlite3_vfs_register(vfs, 0);
-            let (hasher, checksums, log_index, is_altered) = Default::default();
-            Self { name, vfs, system, hasher, checksums, log_index, is_altered }
+            let (hasher, checksums, log_index, is_altered, is_log_sound, outsiders) = Default::default();
+            Self { name, vfs, system, hasher, checksums, log_index, is_altered, is_log_sound, outsiders }
         })
     }
 
@@ -101,6 +117,10 @@ impl CheckedFiles {
 
     pub fn note_altered(&self) {
         self.is_altered.store(true, Ordering::SeqCst);
+    }
+
+    fn committed_frames(&self) -> u32 {
+        self.log_index.lock().first().map_or(0, |region| region[FRAME_COUNT_WORD].load(Ordering::SeqCst))
     }
 }
 
@@ -181,12 +201,12 @@ static METHODS: sqlite3_io_methods = sqlite3_io_methods {
     iVersion: 2,
     xRead: Some(read),
     xWrite: Some(write),
+    xSync: Some(sync),
     xDeviceCharacteristics: Some(characteristics),
     xShmMap: Some(map_index),
     xShmLock: Some(lock_index),
     xClose: passed_on!(xClose() -> c_int),
     xTruncate: passed_on!(xTruncate(size: i64) -> c_int),
-    xSync: passed_on!(xSync(flags: c_int) -> c_int),
     xFileSize: passed_on!(xFileSize(size: *mut i64) -> c_int),
     xLock: passed_on!(xLock(level: c_int) -> c_int),
     xUnlock: passed_on!(xUnlock(level: c_int) -> c_int),
@@ -249,6 +269,50 @@ unsafe extern "C" fn write(
     }
 }
 
+unsafe extern "C" fn sync(file: *mut sqlite3_file, flags: c_int) -> c_int {
+    unsafe {
+        let own = &*file.cast::<File>();
+        // A checkpoint whose sync has failed is made again in full.
+        if !own.is_log {
+            return system!(file, xSync, flags);
+        }
+        let is_sound = &own.files().is_log_sound;
+        let code = match is_sound.load(Ordering::SeqCst) {
+            true => SQLITE_OK,
+            false => rewrite_log(file),
+        };
+        let code = if code == SQLITE_OK { system!(file, xSync, flags) } else { code };
+        is_sound.store(code == SQLITE_OK, Ordering::SeqCst);
+        code
+    }
+}
+
+/// The bytes stay the same, so no reader is disturbed, and a crash in the middle spoils nothing.
+unsafe fn rewrite_log(file: *mut sqlite3_file) -> c_int {
+    unsafe {
+        let (own, mut offset) = (&*file.cast::<File>(), 0);
+        let mut buffer = [0u8; FRAME_HEADER_BYTES + PAGE_BYTES];
+        let frames = std::iter::repeat_n(buffer.len(), own.files().committed_frames() as usize);
+        for length in [LOG_HEADER_BYTES].into_iter().chain(frames) {
+            let code = system!(file, xRead, buffer.as_mut_ptr().cast(), length as c_int, offset);
+            if code != SQLITE_OK {
+                return code;
+            }
+            // The kernel may have dropped a page that has never reached the disk.
+            let page = own.sum(&buffer[FRAME_HEADER_BYTES..length], offset + FRAME_HEADER_BYTES as i64);
+            page.into_iter().for_each(|page| own.check(page));
+            if own.files().is_altered() {
+                return ffi::SQLITE_IOERR_DATA;
+            }
+            match system!(file, xWrite, buffer.as_ptr().cast(), length as c_int, offset) {
+                SQLITE_OK => offset += length as i64,
+                code => return code,
+            }
+        }
+        SQLITE_OK
+    }
+}
+
 /// With these, SQLite reads and writes a page's contents only whole. They are its defaults, but for reads of parts of pages.
 unsafe extern "C" fn characteristics(_: *mut sqlite3_file) -> c_int {
     ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
@@ -281,12 +345,20 @@ unsafe extern "C" fn map_index(
 
 unsafe extern "C" fn lock_index(file: *mut sqlite3_file, first: c_int, count: c_int, flags: c_int) -> c_int {
     unsafe {
-        let shared = (*file.cast::<File>()).shared_index;
-        // Another program that finds no header makes its index anew from the log, and so sees this commit.
-        if first == WRITE_LOCK && flags & ffi::SQLITE_SHM_UNLOCK != 0 && !shared.is_null() {
-            shared.cast::<[u8; INDEX_HEADER_BYTES]>().write_volatile([0; INDEX_HEADER_BYTES]);
+        let (own, code) = (&*file.cast::<File>(), system!(file, xShmLock, first, count, flags));
+        if code != SQLITE_OK || flags != ffi::SQLITE_SHM_LOCK | ffi::SQLITE_SHM_EXCLUSIVE {
+            return code;
         }
-        system!(file, xShmLock, first, count, flags)
+        // Another program that finds no header makes its index anew from the log, for which it needs this lock. So it has no
+        // outdated index even if this process is killed while it writes.
+        if first == WRITE_LOCK && !own.shared_index.is_null() {
+            own.shared_index.cast::<[u8; INDEX_HEADER_BYTES]>().write_volatile([0; INDEX_HEADER_BYTES]);
+        }
+        if first == MAIN_FILE_LOCK && own.files().outsiders.get().is_some_and(Outsiders::may_be_reading) {
+            system!(file, xShmLock, first, count, ffi::SQLITE_SHM_UNLOCK | ffi::SQLITE_SHM_EXCLUSIVE);
+            return ffi::SQLITE_BUSY;
+        }
+        SQLITE_OK
     }
 }
 

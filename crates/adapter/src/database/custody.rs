@@ -1,6 +1,6 @@
 //! Stops the use of a database once anybody else has written its files, since what is stored from then on might be lost.
 //!
-//! Between commits, the files' lengths and times show that. A commit changes those too, so the files are also
+//! Between commits, the files' lengths and times show that, unless a `touch` explains the times. A commit changes those too, so the files are also
 //! [watched](super::watch). No answer rests on either, since [every page is checked](super::checked) as it is read.
 
 use std::os::unix::fs::MetadataExt;
@@ -26,19 +26,21 @@ struct Left {
     files: Option<[Seen; 2]>,
     /// The writer is changing their contents.
     is_writing: bool,
+    /// So many had come before the look at the files.
+    touches: u64,
 }
 
 #[derive(Clone, Copy)]
 struct Seen {
     file: (u64, u64),
-    /// A new owner or mode leaves these alone.
-    contents: (u64, i64, i64),
+    length: u64,
+    modified: (i64, i64),
 }
 
 impl Custody {
     pub fn take(path: &Path, files: Arc<CheckedFiles>) -> io::Result<Self> {
         let watch = Watch::begin(path)?;
-        let left = RwLock::new(Left { files: see(path), is_writing: false });
+        let left = RwLock::new(Left { files: see(path), is_writing: false, touches: 0 });
         Ok(Self { path: path.into(), files, left, watch })
     }
 
@@ -66,14 +68,16 @@ impl Custody {
 
     fn turn_to(&self, is_writing: bool) -> rusqlite::Result<()> {
         let left = &mut *self.left.write();
-        *left = Left { files: Some(self.compare(left)?), is_writing };
+        let touches = self.watch.touches();
+        *left = Left { files: Some(self.compare(left)?), is_writing, touches };
         Ok(())
     }
 
     /// A failure lasts.
     fn compare(&self, left: &Left) -> rusqlite::Result<[Seen; 2]> {
         let fits = |(old, new): (&Seen, &Seen)| {
-            old.file == new.file && (left.is_writing || old.contents == new.contents)
+            let is_on_time = || old.modified == new.modified || self.watch.touches() > left.touches;
+            old.file == new.file && (left.is_writing || old.length == new.length && is_on_time())
         };
         match left.files.zip(see(&self.path)) {
             Some((old, new)) if old.iter().zip(&new).all(fits) => self.check_briefly().map(|()| new),
@@ -96,7 +100,11 @@ fn replaced(path: &Path) -> rusqlite::Error {
 fn see(path: &Path) -> Option<[Seen; 2]> {
     let of = |path: &Path| {
         let its = fs::metadata(path).ok()?;
-        Some(Seen { file: (its.dev(), its.ino()), contents: (its.len(), its.mtime(), its.mtime_nsec()) })
+        Some(Seen {
+            file: (its.dev(), its.ino()),
+            length: its.len(),
+            modified: (its.mtime(), its.mtime_nsec()),
+        })
     };
     Some([of(path)?, of(&path.with_extension("db-wal"))?])
 }

@@ -4,6 +4,7 @@ mod ages;
 mod alias;
 mod checked;
 mod custody;
+mod outsiders;
 mod seal;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ pub use self::ages::Ages;
 use self::alias::Alias;
 use self::checked::{Checked, CheckedFiles, PAGE_BYTES};
 use self::custody::Custody;
+use self::outsiders::Outsiders;
 pub use self::writer::Writer;
 
 const FORMAT: u32 = 1;
@@ -74,6 +76,7 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileE
     // The first read makes the log's files.
     let begin = "PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY; SELECT count(*) FROM sqlite_schema";
     connection.execute_batch(begin).map_err(damaged(path))?;
+    files.outsiders.set(Outsiders::of(&alias.path()).map_err(failed)?).ok();
     alias.publish().map_err(failed)?;
     let custody = Custody::take(path, files).map_err(|error| {
         FileError::new(path, format!("cannot watch it: {error}. Raise the limits in /proc/sys/fs/inotify"))
@@ -85,11 +88,15 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileE
     Ok(Database { connection, custody: custody.into() })
 }
 
+/// Its commit is always synced, so the disk has all that the start has found, even if an earlier run's last sync has failed.
 fn set_up(connection: &Connection, tables: &str) -> rusqlite::Result<()> {
+    let usual: u8 = connection.pragma_query_value(None, "synchronous", |row| row.get(0))?;
+    connection.pragma_update(None, "synchronous", "FULL")?;
     let transaction = connection.unchecked_transaction()?;
     transaction.execute_batch(&format!("{tables}; {}; PRAGMA user_version = {FORMAT}", ages::TABLE))?;
     seal::keep(&transaction)?;
-    transaction.commit()
+    transaction.commit()?;
+    connection.pragma_update(None, "synchronous", usual)
 }
 
 /// A file's one writer. It and its readers fail once anybody else has written the file.

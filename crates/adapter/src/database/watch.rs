@@ -7,7 +7,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::RwLock;
@@ -26,6 +26,7 @@ struct Watched {
     folder: i32,
     names: [OsString; 2],
     has_heard: AtomicBool,
+    touches: AtomicU64,
 }
 
 impl Queue {
@@ -36,19 +37,25 @@ impl Queue {
             match reader.next() {
                 Err(Errno::AGAIN) => return,
                 // An event without a name concerns the whole folder.
-                Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => self.tell(|its| {
-                    let is_its =
-                        |name: &std::ffi::CStr| its.names.iter().any(|own| own.as_bytes() == name.to_bytes());
-                    its.folder == event.wd() && event.file_name().is_none_or(is_its)
-                }),
-                _ => return self.tell(|_| true),
+                Ok(event) if !event.events().contains(ReadFlags::QUEUE_OVERFLOW) => {
+                    self.tell(event.events(), |its| {
+                        let is_its = |name: &std::ffi::CStr| {
+                            its.names.iter().any(|own| own.as_bytes() == name.to_bytes())
+                        };
+                        its.folder == event.wd() && event.file_name().is_none_or(is_its)
+                    })
+                }
+                _ => return self.tell(ReadFlags::QUEUE_OVERFLOW, |_| true),
             }
         }
     }
 
-    fn tell(&self, is_concerned: impl Fn(&Watched) -> bool) {
+    fn tell(&self, events: ReadFlags, is_concerned: impl Fn(&Watched) -> bool) {
         let concerned = self.watched.iter().filter_map(Weak::upgrade).filter(|its| is_concerned(its));
-        concerned.for_each(|its| its.has_heard.store(true, Ordering::SeqCst));
+        concerned.for_each(|its| match events - ReadFlags::ISDIR {
+            ReadFlags::ATTRIB => _ = its.touches.fetch_add(1, Ordering::SeqCst),
+            _ => its.has_heard.store(true, Ordering::SeqCst),
+        });
     }
 }
 
@@ -66,7 +73,11 @@ impl Watch {
         };
         // Another database may have had the folder watched while these files got their names.
         queue.read_events();
-        let events = WatchFlags::MODIFY | WatchFlags::MOVE | WatchFlags::DELETE | WatchFlags::MOVE_SELF;
+        let events = WatchFlags::MODIFY
+            | WatchFlags::MOVE
+            | WatchFlags::DELETE
+            | WatchFlags::MOVE_SELF
+            | WatchFlags::ATTRIB;
         let watched = Arc::new(Watched {
             folder: inotify::add_watch(
                 &queue.events,
@@ -76,6 +87,7 @@ impl Watch {
             names: ["db", "db-wal"]
                 .map(|ending| database.with_extension(ending).file_name().unwrap_or_default().into()),
             has_heard: false.into(),
+            touches: 0.into(),
         });
         queue.watched.retain(|its| its.strong_count() > 0);
         queue.watched.push(Arc::downgrade(&watched));
@@ -84,10 +96,19 @@ impl Watch {
 
     /// It counts every write that has returned before this call.
     pub fn has_heard(&self) -> bool {
+        self.up_to_date().has_heard.load(Ordering::SeqCst)
+    }
+
+    /// How often the files have been given new times, owners or modes.
+    pub fn touches(&self) -> u64 {
+        self.up_to_date().touches.load(Ordering::SeqCst)
+    }
+
+    fn up_to_date(&self) -> &Watched {
         let is_quiet = QUEUE.read().as_ref().is_some_and(|queue| ioctl_fionread(&queue.events) == Ok(0));
         if !is_quiet {
             QUEUE.write().iter().for_each(Queue::read_events);
         }
-        self.0.has_heard.load(Ordering::SeqCst)
+        &self.0
     }
 }

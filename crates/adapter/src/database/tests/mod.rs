@@ -1,3 +1,6 @@
+mod failed_syncs;
+mod outsiders;
+
 use std::fs;
 use std::io::Read;
 use std::process::{Child, Command, Stdio};
@@ -15,6 +18,14 @@ const COMMITS: [&str; 4] = [
 
 fn open_small(path: &Path) -> Result<Database, FileError> {
     open(path, "PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 6", TABLES)
+}
+
+fn add_row(database: &mut Database) -> rusqlite::Result<()> {
+    database.write(|transaction| transaction.execute_batch("INSERT INTO a VALUES (randomblob(9000))"))
+}
+
+fn rows(database: &Database) -> u32 {
+    database.connection.query_row("SELECT count(*) FROM a", [], |row| row.get(0)).unwrap()
 }
 
 fn contents(Database { connection, .. }: &Database) -> [Option<String>; 3] {
