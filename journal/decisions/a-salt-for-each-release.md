@@ -16,5 +16,5 @@ The state is unchanged, and a hold that is answered in time costs nothing. One t
 
 ## What remains
 
-- Blocks from before version 5 cannot change. Every certificate could read them in the clear at the time, but a bank that enrols later can still test guesses against them. The manual says so.
+- The salt was first built into version 5, which release 0.9.0 then published without it. So it takes version 6. Earlier blocks cannot change, and a bank can still test guesses against them. The manual says so.
 - The chain is no secret while the bank has seen every submission since the genesis. That ends at the latest with the motion that names an overseer, before any bank can be enrolled. Until then the state root could be guessed in the same way.

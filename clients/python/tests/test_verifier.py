@@ -104,7 +104,7 @@ def test_a_good_receipt_proves_its_outcomes(case: Case) -> None:
     assert_proves(case)
 
 
-@each("additions", "blocks", folders=("5/",))
+@each("additions", "blocks", folders=("5/", "6/"))
 def test_a_receipt_of_what_version_5_adds_proves_its_outcomes(case: Case) -> None:
     assert_proves(case)
 

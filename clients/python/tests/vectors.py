@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 Case = dict[str, Any]
-FOLDERS = ("", "2/", "1/", "4/", "5/")
+FOLDERS = ("", "2/", "1/", "4/", "5/", "6/")
 
 
 def vectors(name: str) -> Any:

@@ -71,3 +71,8 @@ fn from_0_7_0() {
 fn from_0_8_0() {
     comes_forward(Net::unpack_of("0.8.0", "settling"), FormatVersion::V4);
 }
+
+#[test]
+fn from_0_9_0() {
+    comes_forward(Net::unpack_of("0.9.0", "banks"), FormatVersion::V5);
+}

@@ -137,7 +137,7 @@ impl<'a> Cutter<'a> {
         for overdue in self.state.overdue(since, self.block.stamp.time) {
             if let Some(mut release) = overdue.release {
                 self.make_room(1)?;
-                if self.state.follows(FormatVersion::V5) {
+                if self.state.follows(FormatVersion::V6) {
                     // It follows from the random id of every submission so far, and no institution sees them all.
                     release = release.salted(&self.versions.newest().outline.ids.chain);
                 }

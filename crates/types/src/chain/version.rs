@@ -99,9 +99,11 @@ impl FormatVersion {
     pub const V3: Self = Self(3);
     /// Release 0.8.
     pub const V4: Self = Self(4);
+    /// Release 0.9.
     pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
     /// A new network starts in it.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 
     /// None unless this release knows it.
     pub fn of(number: u32) -> Option<Self> {

@@ -10,7 +10,7 @@ use crate::{
 };
 
 const HOLD: HashDomain = HashDomain::new("switchyard 1 hold");
-const RELEASE_SALT: HashDomain = HashDomain::new("switchyard 5 release salt");
+const RELEASE_SALT: HashDomain = HashDomain::new("switchyard 6 release salt");
 const CELL_BYTES: usize = Table::Holds.cell_bytes();
 /// The header extension that holds [`Header::due`].
 const DUE: u16 = 4;
@@ -261,7 +261,7 @@ pub struct Release {
     pub hold: HoldId,
     /// Those of a hold that was placed in version 5 or later.
     pub labels: HoldLabels,
-    /// From version 5 on, it keeps whoever holds the hash of its entry from guessing the rest, as a signature does in other entries.
+    /// From version 6 on, it keeps whoever holds the hash of its entry from guessing the rest, as a signature does in other entries.
     pub salt: Option<LineSalt>,
 }
 

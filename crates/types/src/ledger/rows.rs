@@ -124,7 +124,7 @@ impl BlockRows {
     ) {
         let Self { bytes, places, owners, secret } = self;
         secret.iter_mut().zip(signature.0).for_each(|(own, its)| *own ^= its);
-        // Before version 5, the signature of a release is all zeros.
+        // Before version 6, the signature of a release is all zeros.
         secret.iter_mut().zip(content.id.0).for_each(|(own, its)| *own ^= its);
         let mut number = 0_u16;
         each_line(content, outcomes, |line, outcome, notice| {

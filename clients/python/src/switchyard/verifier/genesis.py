@@ -10,7 +10,7 @@ from .blake3_tree import CHUNK_BYTES, hash_from_left_edge
 from .crypto import digest, hash_key
 from .encoding import NewerFormat, Reader, listed, optional, string, uint
 
-VERSIONS = (1, 2, 3, 4, 5)
+VERSIONS = (1, 2, 3, 4, 5, 6)
 
 
 class Model(IntEnum):

@@ -247,3 +247,15 @@ fn the_proof_of_a_hold_or_of_the_currencies_with_any_byte_changed_proves_nothing
         changed(encode(&currencies)).filter_map(|bytes| borsh::from_slice::<CurrenciesProof>(&bytes).ok());
     assert!(lists.all(|proof| proof.check(header).is_err()));
 }
+
+#[test]
+fn a_release_has_a_salt_only_from_version_6_on() {
+    let has_salt = [5, 6].map(|version| {
+        let mut chain = Chain::of(Genesis { version, ..genesis(4) });
+        let holds = chain.lines(&[hold(1, 2, 100, chain.in_seconds(10))]);
+        chain.settle(&[holds]);
+        chain.wait(Duration::from_secs(11));
+        chain.settle(&[]).releases[0].salt.is_some()
+    });
+    assert_eq!(has_salt, [false, true]);
+}

@@ -67,8 +67,10 @@ impl Run {
         let capacity = if seed.is_multiple_of(3) { SMALL } else { Capacity::default() };
         let accounts = ACCOUNT_COUNTS[seed as usize % ACCOUNT_COUNTS.len()];
         let has_currencies = accounts > 0 && seed.is_multiple_of(2);
-        let mut chain =
-            Chain::of(if has_currencies { genesis_with_currencies(accounts) } else { genesis(accounts) });
+        let genesis = if has_currencies { genesis_with_currencies(accounts) } else { genesis(accounts) };
+        // An upgraded network runs the last release's version until its members activate the newest.
+        let version = genesis.version - u32::from(seed % 4 == 1);
+        let mut chain = Chain::of(Genesis { version, ..genesis });
         chain.ledger = chain.ledger.with_capacity(capacity);
         Self {
             models: vec![Model::new(&chain.genesis, capacity)],

@@ -1,4 +1,5 @@
-//! What version 5 adds: the registry, institutions' rows, a hold's labels, a release's salt, a rollback, and shorter proofs.
+//! What version 5 adds: the registry, institutions' rows, a hold's labels, a rollback, and shorter proofs. Version 6 adds a
+//! release's salt.
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ const MEMBER: ValidatorId = ValidatorId(0);
 const SETTLING: AccountId = AccountId(4);
 const BALANCES: [AccountId; 3] = [SETTLING, AccountId(5), AccountId(70)];
 const JOINED: [u32; 3] = [1, 2, 5];
+const FOLDERS: [&str; 2] = ["5", "6"];
 
 struct Story {
     chain: Chain,
@@ -142,7 +144,7 @@ impl Story {
         let (record, labels) = (hex_of(&record.unwrap().unwrap().1), hex_of(&labels.unwrap().unwrap()));
         drop(any);
         self.chain.now = until;
-        self.settle("its release has those labels, and a salt", &[]);
+        self.settle("its release has those labels", &[]);
         json!({"height": height, "id": id, "proof": record, "labels_proof": labels})
     }
 
@@ -181,7 +183,7 @@ impl Story {
         let operator_keys = vec![(ValidatorId(3), account_key(1_001).public_key())];
         decision.undone = Undone {
             next_account: 103,
-            version: Some(FormatVersion::V5),
+            version: Some(self.chain.genesis.format_version()),
             salvage: Salvage {
                 operator_keys,
                 orders: orders.map(|its| (MEMBER, its)).into(),
@@ -199,10 +201,10 @@ impl Story {
 }
 
 /// The one block of each case, under its finality.
-fn blocks(file: &Value) -> impl Iterator<Item = (&Value, Block, Verified<Finality>)> {
-    cases(&file["blocks"]).iter().map(|case| {
+fn blocks<'a>(folder: &str, file: &'a Value) -> impl Iterator<Item = (&'a Value, Block, Verified<Finality>)> {
+    cases(&file["blocks"]).iter().map(move |case| {
         let Receipt { handoffs, finality, .. } = decode(&case["receipt"]);
-        let mut epochs = EpochChain::new(&genesis_in("5"));
+        let mut epochs = EpochChain::new(&genesis_in(folder));
         handoffs.iter().for_each(|handoff| epochs.extend(handoff).unwrap());
         (
             case,
@@ -214,9 +216,13 @@ fn blocks(file: &Value) -> impl Iterator<Item = (&Value, Block, Verified<Finalit
 
 #[test]
 fn each_block_proves_its_entries_its_registry_and_its_rows() {
+    FOLDERS.into_iter().for_each(check_blocks);
+}
+
+fn check_blocks(folder: &str) {
     let mut rows = 0;
-    for (case, block, finality) in blocks(&vectors("5/additions")) {
-        assert_eq!(proves(&genesis_in("5"), &bytes(&case["receipt"])).unwrap(), case["proves"]);
+    for (case, block, finality) in blocks(folder, &vectors(&format!("{folder}/additions"))) {
+        assert_eq!(proves(&genesis_in(folder), &bytes(&case["receipt"])).unwrap(), case["proves"]);
         let header = finality.header(block.header.height).unwrap();
         assert_eq!(block.tree().root(), header.entries_root);
         let pages = Vec::from_iter(cases(&case["registry"]).iter().map(bytes));
@@ -232,9 +238,14 @@ fn each_block_proves_its_entries_its_registry_and_its_rows() {
 
 #[test]
 fn the_shorter_proofs_and_those_of_labels_hold() {
-    let file = vectors("5/additions");
-    let block_of =
-        |case: &Value| blocks(&file).find(|its| json!(its.1.header.height) == case["height"]).unwrap();
+    FOLDERS.into_iter().for_each(check_proofs);
+}
+
+fn check_proofs(folder: &str) {
+    let file = vectors(&format!("{folder}/additions"));
+    let block_of = |case: &Value| {
+        blocks(folder, &file).find(|its| json!(its.1.header.height) == case["height"]).unwrap()
+    };
 
     let (hold, (_, Block { header, entries }, _)) = (&file["hold"], block_of(&file["hold"]));
     let record = decode::<HoldProof>(&hold["proof"]);
@@ -258,7 +269,11 @@ fn the_shorter_proofs_and_those_of_labels_hold() {
 
 #[test]
 fn a_decision_gives_the_block_of_its_rollback() {
-    let case = &vectors("5/additions")["decision"];
+    FOLDERS.into_iter().for_each(check_decision);
+}
+
+fn check_decision(folder: &str) {
+    let case = &vectors(&format!("{folder}/additions"))["decision"];
     let (decision, commit) = (decode::<Decision>(&case["bytes"]), decode::<Commit>(&case["commit"]));
     assert_eq!(from_value::<Decision>(case["decision"].clone()).unwrap(), decision);
     assert_eq!(decision.proposal(), commit.steps[0].proposal);

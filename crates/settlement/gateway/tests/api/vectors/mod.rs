@@ -31,7 +31,7 @@ fn decode<T: BorshDeserialize>(text: &Value) -> T {
 }
 
 /// The vectors of version 3, and those of the others.
-const FOLDERS: [&str; 5] = [".", "2", "1", "4", "5"];
+const FOLDERS: [&str; 6] = [".", "2", "1", "4", "5", "6"];
 
 fn genesis() -> Genesis {
     genesis_in(FOLDERS[0])

@@ -26,12 +26,21 @@ fn this_release_still_makes_the_published_vectors() {
     }
 }
 
-/// Those of version 4 come from a build that took no notes of issues yet, so they only have to verify.
+/// Release 0.9.0 ends this generator's chain with that hash, which covers every block before it.
+#[test]
+fn version_5_yields_what_its_release_does() {
+    let (_, accounts) = vectors_of(5).into_iter().find(|(name, _)| *name == "accounts").unwrap();
+    let last = super::decode::<Finality>(&accounts["finality"]).headers.pop().unwrap();
+    assert_eq!(last.hash().to_string(), "HASH090");
+}
+
+/// The receipts and accounts of versions 4 and 5 were published from builds before their releases, so they only have to verify.
 fn made_now() -> impl Iterator<Item = (String, Value)> {
     // Later versions sign submissions as version 3 does.
-    let newer = vectors_of(5).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
+    let newer = vectors_of(6).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
     let older = vectors_of(3).into_iter().map(|(name, value)| (name.to_owned(), value));
-    newer.map(|(name, value)| (format!("5/{name}"), value)).chain(older)
+    let additions = ("5/additions".to_owned(), additions::make(&super::genesis_in("5")));
+    newer.map(|(name, value)| (format!("6/{name}"), value)).chain([additions]).chain(older)
 }
 
 fn vectors_of(version: u32) -> Vec<(&'static str, Value)> {
@@ -55,7 +64,7 @@ fn vectors_of(version: u32) -> Vec<(&'static str, Value)> {
         ("receipts", receipts(&mut chain, lines)),
         ("accounts", accounts_at_tip(&chain)),
     ];
-    files.extend((version == 5).then(|| ("additions", additions::make(&chain.genesis))));
+    files.extend((version == 6).then(|| ("additions", additions::make(&chain.genesis))));
     files
 }
 

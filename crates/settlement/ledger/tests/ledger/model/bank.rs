@@ -357,7 +357,7 @@ impl Bank {
 
     /// The workload never has more overdue at once than a proposal may release.
     pub fn expire(&mut self) -> Vec<Release> {
-        let (mut releases, salt) = (Vec::new(), (self.version >= FormatVersion::V5).then_some(ANY_SALT));
+        let (mut releases, salt) = (Vec::new(), (self.version >= FormatVersion::V6).then_some(ANY_SALT));
         for HoldRecord { id, kind, .. } in
             Vec::from_iter(self.open_records().filter(|its| its.until.0 < self.now))
         {
