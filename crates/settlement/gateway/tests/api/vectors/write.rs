@@ -31,7 +31,7 @@ fn this_release_still_makes_the_published_vectors() {
 fn version_5_yields_what_its_release_does() {
     let (_, accounts) = vectors_of(5).into_iter().find(|(name, _)| *name == "accounts").unwrap();
     let last = super::decode::<Finality>(&accounts["finality"]).headers.pop().unwrap();
-    assert_eq!(last.hash().to_string(), "HASH090");
+    assert_eq!(last.hash().to_string(), "31d58c81f258ac1d7e280001267c9d5c16812ad7f81ce36609a468d782ef62ba");
 }
 
 /// The receipts and accounts of versions 4 and 5 were published from builds before their releases, so they only have to verify.
