@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints a command for each test on processes that is new or has changed since a commit. repeat.sh runs them."""
+"""Prints a command for each test on processes that is new or changed since a commit, for repeat.sh."""
 
 import re
 import subprocess
@@ -31,10 +31,12 @@ def commands(since: str) -> Iterator[str]:
         binary, *modules = file.relative_to("crates/cli/tests").with_suffix("").parts
         prefix = "".join(f"{module}::" for module in modules if module not in ("main", "mod"))
         for test in changed_tests(since, file, RUST_TEST):
-            yield f"cargo test --locked --workspace --test {binary} -- --include-ignored --exact {prefix}{test}"
+            cargo = f"cargo test --locked --workspace --test {binary}"
+            yield f"{cargo} -- --include-ignored --exact {prefix}{test}"
     for file in changed_files(since, "clients/python/tests", ".py"):
         for test in changed_tests(since, file, PYTHON_TEST):
-            yield f"SWITCHYARD={ROOT}/target/release/switchyard clients/python/.venv/bin/pytest -q {file}::{test}"
+            pytest = f"SWITCHYARD={ROOT}/target/release/switchyard clients/python/.venv/bin/pytest"
+            yield f"{pytest} -q {file}::{test}"
     for folder in ["scripts/known-issues/open", "scripts/known-issues/mended"]:
         for file in changed_files(since, folder, ".py"):
             yield f"scripts/known-issues/run {file}"
