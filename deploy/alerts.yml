@@ -63,6 +63,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}'s {{ $labels.folder }} disk is full, or will be within 6 hours."
 
+      - alert: SwitchyardReadPanicked
+        expr: increase(switchyard_read_panics_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A bug in {{ $labels.instance }} has ended a read. Report the line `a read has panicked` of its log."
+
       - alert: SwitchyardDiskLow
         expr: switchyard_disk_free_bytes / switchyard_disk_size_bytes < 0.1
         for: 5m

@@ -41,6 +41,7 @@ const EXIT_STATUSES: &str = "Exit status: 0 done; 1 refused or wrong; 2 bad usag
     3 not now, and nothing was sent; 4 the outcome is unknown, or the output could not be written.";
 
 fn main() -> ExitCode {
+    switchyard_node::abort_unless_contained();
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     signals::obey_as_first_process();
     output::survive_file_size_limit();

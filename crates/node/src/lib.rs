@@ -55,4 +55,5 @@ pub use release::{MINIATURE_VARIABLE, TRIAL_VARIABLE, is_miniature, release};
 pub use start::{run, run_with};
 pub use switchyard_server::files::allow_many_files;
 pub use switchyard_server::listen;
+pub use switchyard_server::panics::abort_unless_contained;
 pub use switchyard_transport::{Wan, WanError};

@@ -5,6 +5,7 @@ pub mod http2;
 mod listen;
 pub mod log;
 pub mod metrics;
+pub mod panics;
 
 pub use listen::listen;
 

@@ -115,3 +115,16 @@ tests:
         exp_samples:
           - { labels: '{alertname="SwitchyardPaymentsRefused", instance="a"}', value: 1 }
           - { labels: '{alertname="SwitchyardHoldsExpire", instance="a"}', value: 1 }
+
+  - name: one read that has panicked
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_read_panics_total', values: 0+0x9 1+0x90 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardReadPanicked", severity="warning"}', value: 1 }
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: []

@@ -83,6 +83,7 @@ impl Page<'_> {
             figures.oldest_height.load(Relaxed) as f64,
         );
         self.counter("api_calls", "Calls of clients", figures.calls.load(Relaxed));
+        self.counter("read_panics", "Reads that a bug has ended", figures.panics.load(Relaxed));
         let refusals = Family::<[(&str, String); 1], Counter>::default();
         for (cause, count) in figures.refusals() {
             refusals.get_or_create(&[("cause", cause)]).inc_by(count);

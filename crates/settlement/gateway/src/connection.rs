@@ -18,7 +18,6 @@ use switchyard_server::http2::{CANCELLED_UNSERVED_STREAMS_MAX, PROTOCOL_ERRORS_M
 use switchyard_trust::{Admission, Role, now};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -26,12 +25,12 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tonic::service::Routes;
 
-use crate::access::{Access, OpenCall, Outcome};
+use crate::access::{OpenCall, Outcome};
 use crate::limits::*;
 use crate::pass::Pass;
 use crate::places::ClientId;
 use crate::room::Caller;
-use crate::{Tls, meter};
+use crate::{Tls, context, meter};
 
 /// Where a connection and its new calls run. While it [only reads](Caller::only_reads), all its work has a low priority,
 /// down to TLS and the socket.
@@ -39,9 +38,7 @@ use crate::{Tls, meter};
 pub struct Home {
     pub caller: Arc<Caller>,
     pub address: IpAddr,
-    pub access: Arc<Access>,
-    pub payers: Handle,
-    pub readers: Handle,
+    pub context: Arc<context::Context>,
 }
 
 #[derive(Clone)]
@@ -52,13 +49,14 @@ pub struct Services {
 
 impl Home {
     fn note_stranger(&self) {
-        self.access.visit(self.address, None).note("handshake", Outcome::NotAdmitted, 1);
+        self.context.access.visit(self.address, None).note("handshake", Outcome::NotAdmitted, 1);
     }
 }
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Home {
     fn execute(&self, call: F) {
-        if self.caller.only_reads() { &self.readers } else { &self.payers }.spawn(call);
+        let threads = &self.context.threads;
+        if self.caller.only_reads() { &threads.readers } else { &threads.payers }.spawn(call);
     }
 }
 
@@ -68,7 +66,7 @@ pub async fn serve(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, routes:
         (Box::pin(serve_socket(stream, tls, routes, home.clone())), JoinSet::new());
     while let Some(reader) = run_until(connection, || home.caller.only_reads()).await {
         let caller = home.caller.clone();
-        away.spawn_on(run_until(reader, move || !caller.only_reads()), &home.readers);
+        away.spawn_on(run_until(reader, move || !caller.only_reads()), &home.context.threads.readers);
         let Some(Ok(Some(payer))) = away.join_next().await else { return };
         connection = payer;
     }
@@ -159,13 +157,18 @@ async fn serve_calls(
     flow: &Flow,
 ) {
     let certificate = pass.certificate();
-    let (caller, visit) = (&home.caller, home.access.visit(home.address, certificate));
+    let (caller, visit) = (&home.caller, home.context.access.visit(home.address, certificate));
     caller.client.get_or_init(|| ClientId::of(home.address, certificate));
     let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
         let routes = if pass.mark(&mut request) { &routes.institutions } else { &routes.members };
         request.extensions_mut().insert(visit.clone());
-        let response =
-            meter::serve(routes.clone(), caller, OpenCall::new(&visit, request.uri().path()), request);
+        let response = meter::serve(
+            &home.context,
+            routes.clone(),
+            caller,
+            OpenCall::new(&visit, request.uri().path()),
+            request,
+        );
         async { Ok::<_, Infallible>(response.await) }
     });
     let mut builder = http2::Builder::new(home.clone());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use switchyard_api::{Cause, RecoverReply, RecoverRequest, Refusal};
 use switchyard_engine::Input;
+use switchyard_server::panics::uncontained;
 use switchyard_types::{
     Approved, Decision, EpochChain, Generation, Genesis, Handoff, Handoffs, Signature, ValidatorId, Verified,
 };
@@ -83,7 +84,8 @@ fn admit(
         decision.judge(&knowledge).map(|()| decision).map_err(refused)
     })?;
     let approvals = [&approved.approvals[..], later].concat();
-    memory.note_decision(approved.with_approvals(&approvals, &kept.electorate()));
+    let approved = approved.with_approvals(&approvals, &kept.electorate());
+    uncontained(|| memory.note_decision(approved));
     Ok(decision)
 }
 

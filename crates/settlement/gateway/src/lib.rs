@@ -12,6 +12,7 @@
 
 mod access;
 mod connection;
+mod containment;
 mod context;
 mod decision;
 mod events;

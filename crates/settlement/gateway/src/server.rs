@@ -64,18 +64,12 @@ async fn report_health(context: &Context, reporter: HealthReporter) {
     }
 }
 
-async fn accept(listener: TcpListener, routes: Services, context: &Context) {
+async fn accept(listener: TcpListener, routes: Services, context: &Arc<Context>) {
     let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
     loop {
         match listener.accept().await.and_then(|(socket, from)| Ok((configure(socket)?, from))) {
             Ok((socket, from)) => context.room.admit(|caller| {
-                let home = Home {
-                    caller,
-                    address: from.ip(),
-                    access: context.access.clone(),
-                    payers: context.threads.payers.clone(),
-                    readers: context.threads.readers.clone(),
-                };
+                let home = Home { caller, address: from.ip(), context: context.clone() };
                 tokio::spawn(connection::serve(socket, context.config.tls.clone(), routes.clone(), home))
                     .abort_handle()
             }),

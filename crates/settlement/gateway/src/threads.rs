@@ -3,6 +3,7 @@
 use std::{io, thread};
 
 use switchyard_replica::Deputy;
+use switchyard_server::panics::contain;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
@@ -26,7 +27,7 @@ pub struct Running(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
 
 impl Threads {
     pub fn start(payers: Handle) -> io::Result<(Self, Running)> {
-        let (ledger, lower_priority) = (Deputy::start()?, way_giver());
+        let (ledger, lower_priority) = (Deputy::start(|job| _ = contain(job))?, way_giver());
         let deputy = ledger.clone();
         let give_way = move || {
             deputy.appoint();
@@ -111,6 +112,14 @@ mod tests {
         fn drop(&mut self) {
             self.1.send(self.0.as_mut().poll(&mut Context::from_waker(Waker::noop()))).unwrap();
         }
+    }
+
+    #[test]
+    fn the_ledgers_thread_outlives_a_job_that_panics() {
+        let payers = Builder::new_current_thread().build().unwrap();
+        let (threads, _running) = Threads::start(payers.handle().clone()).unwrap();
+        assert!(threads.on_ledger_thread(|| -> u8 { panic!("on purpose") }).blocking_recv().is_err());
+        assert_eq!(threads.on_ledger_thread(|| 7).blocking_recv(), Ok(7));
     }
 
     #[test]

@@ -16,11 +16,10 @@ thread_local! {
 pub struct Deputy(mpsc::Sender<Job>);
 
 impl Deputy {
-    pub fn start() -> io::Result<Self> {
+    /// It has `run` do each job, so that its starter decides what a panic in one does.
+    pub fn start(run: fn(Job)) -> io::Result<Self> {
         let (deputy, jobs) = mpsc::channel::<Job>();
-        thread::Builder::new()
-            .name("ledger-reads".into())
-            .spawn(move || jobs.iter().for_each(|job| job()))?;
+        thread::Builder::new().name("ledger-reads".into()).spawn(move || jobs.iter().for_each(run))?;
         Ok(Self(deputy))
     }
 

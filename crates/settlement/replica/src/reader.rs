@@ -57,7 +57,7 @@ impl Reader {
             let found = read(&ledger.read());
             done.send(found).ok();
         });
-        result.recv().expect("a deputy outlives those that have appointed it")
+        result.recv().expect("the read has panicked on the deputy's thread")
     }
 
     /// The accounts at any retained height. An old one costs a pass over the blocks since a snapshot, or for

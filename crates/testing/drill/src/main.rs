@@ -90,6 +90,7 @@ struct Verdict {
 }
 
 fn main() -> ExitCode {
+    switchyard_server::panics::abort_unless_contained();
     let kept = match Command::parse() {
         Command::Run(run) => run.run(),
         Command::Record(attend) => attend.run(),

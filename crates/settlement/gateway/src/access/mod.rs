@@ -25,6 +25,8 @@ const CAUSES: usize = 32;
 pub struct ApiFigures {
     pub calls: AtomicU64,
     pub oldest_height: AtomicU64,
+    /// The reads that have failed by a bug of this validator's.
+    pub panics: AtomicU64,
     refusals: [AtomicU64; CAUSES],
     not_admitted: AtomicU64,
 }

@@ -20,6 +20,7 @@ use tower::ServiceExt;
 
 use self::request::RequestBody;
 use crate::access::OpenCall;
+use crate::context::Context;
 use crate::framed::Framed;
 use crate::limits::*;
 use crate::room::{CallSort, Caller};
@@ -51,6 +52,7 @@ impl Kind {
 
 /// The call is counted at once, and not when its task first runs.
 pub fn serve(
+    context: &Arc<Context>,
     routes: Routes,
     caller: &Arc<Caller>,
     noted: OpenCall,
@@ -61,7 +63,7 @@ pub fn serve(
         has_called.fetch_or(method.is_some_and(|method| method.starts_with(prefix)), Relaxed);
     }
     let (kind, sort) = (Kind::of(method), CallSort::of(method));
-    let place = caller.begin_call();
+    let (context, place) = (context.clone(), caller.begin_call());
     let call = Call::open(caller, kind, sort, &request);
     request.extensions_mut().insert(caller.clone());
     let admitted = (place.is_ok() && (kind == Kind::Stream || !caller.is_greedy_for(sort, 0))).then(|| {
@@ -70,7 +72,10 @@ pub fn serve(
     });
     async move {
         let Some(response) = admitted else { return refuse(noted, place.map_or_else(crowded, |()| busy())) };
-        let Ok(response) = response.await;
+        let response = match context.contain_call(response).await {
+            Ok(Ok(response)) => response,
+            Err(panicked) => return refuse(noted, panicked),
+        };
         if kind == Kind::Read && call.caller.is_greedy_for(sort, 0) {
             return refuse(noted, busy());
         }

@@ -122,8 +122,9 @@ async fn answer(mut exchange: Exchange) -> Option<()> {
     // A validator can have anything ordered anyway.
     request.extensions_mut().insert(Role::Writer);
     request.extensions_mut().insert(peer.caller.clone());
-    let testimony =
-        read::witness(&Service(exchange.context.clone()), request).await.ok()?.get_ref().encode_to_vec();
+    let service = Service(exchange.context.clone());
+    let testimony = exchange.context.contain_call(read::witness(&service, request)).await.flatten();
+    let testimony = testimony.ok().map(|its| its.get_ref().encode_to_vec())?;
     peer.ration.charge_bytes(testimony.len());
     exchange.forget_question();
     let _held = exchange.share.hold(testimony.len())?;

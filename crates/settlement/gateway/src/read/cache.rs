@@ -160,7 +160,8 @@ impl CachedBlock {
 
     /// That of the entry which has the line with this `index`. It needs a block that was asked for with proofs.
     pub fn position_of(&self, index: u32) -> Option<usize> {
-        let position = self.outcomes.indexes.partition_point(|first| *first <= index).checked_sub(1)?;
+        let (_lines, firsts) = self.outcomes.indexes.split_last()?;
+        let position = firsts.partition_point(|first| *first <= index).checked_sub(1)?;
         let entry = self.entry(position);
         (((index - entry.index) as usize) < entry.submission.content.lines().count()).then_some(position)
     }
@@ -220,6 +221,11 @@ impl Turn<'_> {
 }
 
 impl BlockCache {
+    pub fn clear(&self) {
+        let _outcomes = std::mem::take(&mut *self.outcomes.lock());
+        let _entries = std::mem::take(&mut *self.entries.lock());
+    }
+
     fn get(&self, height: Height, with_proofs: bool) -> Option<CachedBlock> {
         let outcomes = self.outcomes.lock().get(height)?;
         let entries = if with_proofs { Some(self.entries.lock().get(height)?) } else { None };

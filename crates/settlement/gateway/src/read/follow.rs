@@ -74,8 +74,8 @@ pub fn follow<T: Message + 'static>(
         (context.place_among(&context.turns.followers, &caller)?, context.clone(), Arc::new(read));
     // The call itself has waited for a proof.
     let mut proved = context.view.height();
-    Ok(Outlet::spawn(caller, place, |outlet| async move {
-        await_first_block(&context, &span).await?;
+    let produce = async move |context: &Arc<Context>, outlet: Outlet<T>| {
+        await_first_block(context, &span).await?;
         while next <= until {
             context.view.reached(next).await;
             if next > proved {
@@ -92,5 +92,8 @@ pub fn follow<T: Message + 'static>(
             next = last.next();
         }
         Ok(())
+    };
+    Ok(Outlet::spawn(caller, place, |outlet| async move {
+        context.contain_call(produce(&context, outlet)).await?
     }))
 }

@@ -134,6 +134,10 @@ impl Turn<'_> {
 }
 
 impl RowsCache {
+    pub fn clear(&self) {
+        let _blocks = std::mem::take(&mut *self.blocks.lock());
+    }
+
     pub(super) fn sweep(&self, now: Instant) {
         let _idle = self.blocks.lock().take_idle(now);
     }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::quotas::{QUOTAS, Quota};
 use super::uplink::UplinkShare;
+use crate::containment::PANICKED;
 use crate::context::Context;
 use crate::limits::*;
 use crate::places::{Place, Places};
@@ -187,7 +188,8 @@ impl Context {
             let thread = self.turns.threads[source as usize].clone().acquire_owned().await;
             let (context, read, ration) = (self.clone(), read.clone(), Ration::current());
             let job = move || {
-                let (began, result) = (Instant::now(), read(&context));
+                let (began, result) = (Instant::now(), context.contain(|| read(&context)));
+                let result = result.unwrap_or_else(|| Err(context.refusal(Cause::Busy, PANICKED)));
                 ration.inspect(|ration| ration.charge(began.elapsed()));
                 // Nobody is charged for a result until its caller takes it, so it keeps its place until then.
                 (result, thread)

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_door::{Admission, Credit, StreamId, Visitor};
+use switchyard_server::panics::uncontained;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::{EpochNumber, Height};
 use tokio::sync::mpsc::{self, UnboundedSender};
@@ -32,7 +33,8 @@ pub async fn one(
     request: SubmitRequest,
 ) -> Result<ReceiptReply, Refusal> {
     let (replies, mut received) = mpsc::unbounded_channel();
-    Entrance::new(context, caller, None, replies).admit(vec![request.submission], None);
+    // `Witness` comes here too, and is otherwise a read.
+    uncontained(|| Entrance::new(context, caller, None, replies).admit(vec![request.submission], None));
     let stopping = || context.refusal(Cause::OutcomeUnknown, "this validator is stopping");
     let reply = received.recv().await.ok_or_else(stopping)?;
     let receipt = reply.result?.receipt(&context.view, caller, EpochNumber(request.known_epoch)).await;

@@ -9,6 +9,7 @@ mod guards;
 mod names;
 mod order;
 mod outcomes;
+mod panics;
 mod proxy;
 mod pruning;
 mod reads;

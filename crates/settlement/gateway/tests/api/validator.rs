@@ -11,7 +11,7 @@ use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_engine::wire::Message;
 use switchyard_engine::{Input, ReadQuestion, ReadVerdict, Room};
-use switchyard_gateway::{Config, Gateway, Health, Seat, Sources, StartError, Tls};
+use switchyard_gateway::{ApiFigures, Config, Gateway, Health, Seat, Sources, StartError, Tls};
 use switchyard_replica::{Disks, Memory, MemoryDisk};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
@@ -33,6 +33,9 @@ pub struct Validator {
     pub address: SocketAddr,
     pub inputs: mpsc::UnboundedReceiver<Input>,
     pub proxied: mpsc::UnboundedReceiver<(ValidatorId, Message)>,
+    pub figures: Arc<ApiFigures>,
+    /// While this is set, asking for the engine's status panics.
+    pub has_bug: Arc<AtomicBool>,
     is_unconfirmed: Arc<AtomicBool>,
 }
 
@@ -92,6 +95,8 @@ impl Validator {
         let is_unconfirmed = Arc::new(AtomicBool::new(false));
         let (unconfirmed, (canonical, mut questions)) = (is_unconfirmed.clone(), mpsc::unbounded_channel());
         let (links, proxied) = mpsc::unbounded_channel();
+        let (figures, has_bug) = (Arc::<ApiFigures>::default(), Arc::new(AtomicBool::new(false)));
+        let bug = has_bug.clone();
         let sources = Sources {
             genesis: chain.genesis.clone(),
             seat: Seat::Validator {
@@ -108,9 +113,9 @@ impl Validator {
                 }
                 input => drop(engine.send(input)),
             }),
-            status: Box::new(|| None),
+            status: Box::new(move || bug.load(Relaxed).then(|| panic!("on purpose"))),
             health: Box::new(Health::default),
-            figures: Arc::default(),
+            figures: figures.clone(),
             observe: Box::new(|_, _| {}),
         };
         let gateway = Arc::new(Gateway::start(listener, config, sources)?);
@@ -121,7 +126,7 @@ impl Validator {
             }
         });
         gateway.set_intake(Ok(ROOM));
-        Ok(Self { chain, gateway, address, inputs, proxied, is_unconfirmed })
+        Ok(Self { chain, gateway, address, inputs, proxied, figures, has_bug, is_unconfirmed })
     }
 
     /// The term of the buffer cap for clients' submissions.
