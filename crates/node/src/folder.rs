@@ -166,7 +166,9 @@ impl TlsFiles {
         let posted = |is_suspended| {
             let records =
                 roster.contacts.iter().filter(move |(its, _)| suspended.contains(**its) == is_suspended);
-            records.flat_map(|(_, its)| its.client_certificates.iter().flatten()).map(|its| its.0)
+            records.flat_map(|(member, its)| {
+                its.client_certificates.iter().flatten().map(|its| (its.0, *member))
+            })
         };
         let [[certificate, key], [writers, readers]] = &self.0;
         Ok(Tls::admitting(

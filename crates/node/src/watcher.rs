@@ -62,8 +62,10 @@ impl Sources {
         let mut clients = InstitutionClients::new();
         for (_, record) in registry.institutions().filter(|_| registry.oversight().awaited().is_none()) {
             if is_served(record.sponsor) && !suspended.contains(record.sponsor) {
+                let keeper = roster.keeper(record.sponsor).unwrap_or(record.sponsor);
                 for certificate in &record.client_certificates {
-                    clients.entry(certificate.0).or_default().extend(record.names.bics.clone());
+                    let bics = record.names.bics.iter().map(|bic| (bic.clone(), keeper));
+                    clients.entry(certificate.0).or_default().extend(bics);
                 }
             }
         }

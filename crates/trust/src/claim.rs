@@ -101,7 +101,7 @@ impl<'a> Claim<'a> {
         Ok(if proved.is_empty() { possible } else { proved })
     }
 
-    fn is_listed(&self, authority: &CertificateDer) -> bool {
+    pub fn is_listed(&self, authority: &CertificateDer) -> bool {
         self.files.iter().any(|file| file.authorities().any(|listed| listed == authority))
     }
 }

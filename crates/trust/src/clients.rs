@@ -7,7 +7,7 @@ use rustls::pki_types::CertificateDer;
 use webpki::KeyUsage;
 
 use crate::claim::Claim;
-use crate::{TrustList, certificate};
+use crate::{Fingerprint, TrustList, certificate};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -69,5 +69,19 @@ impl Clients {
             validity => (role, validity?),
         };
         Ok(Admission { role, validity })
+    }
+
+    /// The certificate in the files by which an admitted client is known: its own, or else the nearest authority's.
+    pub fn listing_of(&self, own: &CertificateDer, intermediates: &[CertificateDer]) -> Option<Fingerprint> {
+        let files = &[&self.readers, &self.writers];
+        let claim = Claim { own, intermediates, usage: KeyUsage::client_auth(), now: crate::now(), files };
+        let own = claim.own_as_issued().ok()?;
+        let authority =
+            || claim.paths_above(&own).ok()?.concat().into_iter().find(|its| claim.is_listed(its));
+        files
+            .iter()
+            .find_map(|file| file.copy_of(&own))
+            .or_else(authority)
+            .map(|its| certificate::fingerprint(its))
     }
 }

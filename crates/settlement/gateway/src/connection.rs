@@ -15,7 +15,7 @@ use hyper::server::conn::http2;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::pki_types::CertificateDer;
 use switchyard_server::http2::{CANCELLED_UNSERVED_STREAMS_MAX, PROTOCOL_ERRORS_MAX};
-use switchyard_trust::{Admission, Role, now};
+use switchyard_trust::{Admission, Role, fingerprint, now};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -26,13 +26,13 @@ use tokio_rustls::server::TlsStream;
 use tonic::service::Routes;
 
 use crate::access::{OpenCall, Outcome};
+use crate::dispatch::{Dispatcher, NewCalls};
 use crate::limits::*;
 use crate::pass::Pass;
-use crate::places::ClientId;
 use crate::room::Caller;
 use crate::{Tls, context, meter};
 
-/// Where a connection and its new calls run. While it [only reads](Caller::only_reads), all its work has a low priority,
+/// Where a connection runs. While it [only reads](Caller::only_reads), all its work has a low priority,
 /// down to TLS and the socket.
 #[derive(Clone)]
 pub struct Home {
@@ -50,13 +50,6 @@ pub struct Services {
 impl Home {
     fn note_stranger(&self) {
         self.context.access.visit(self.address, None).note("handshake", Outcome::NotAdmitted, 1);
-    }
-}
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Home {
-    fn execute(&self, call: F) {
-        let threads = &self.context.threads;
-        if self.caller.only_reads() { &threads.readers } else { &threads.payers }.spawn(call);
     }
 }
 
@@ -82,7 +75,8 @@ async fn run_until<F: Future + Unpin>(mut connection: F, must_move: impl Fn() ->
 }
 
 async fn serve_socket(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, routes: Services, home: Home) {
-    let flow = Arc::new(Flow { clogged: false.into(), turn_bytes_left: usize::MAX.into() });
+    let flow =
+        Arc::new(Flow { clogged: false.into(), turn_bytes_left: usize::MAX.into(), calls: Arc::default() });
     let (stream, thread) = (Some(stream), thread::current().id());
     let socket = Socket { stream, thread, caller: home.caller.clone(), flow: flow.clone() };
     let Some(mut tls) = tls else {
@@ -94,6 +88,8 @@ async fn serve_socket(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, rout
     };
     let chain = secured.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     let Some(admission) = tls.borrow_and_update().admit(&chain) else { return home.note_stranger() };
+    let backers = tls.borrow().backers(&chain, admission.role);
+    home.caller.identify(fingerprint(&chain[0]), admission.role == Role::Institution, backers);
     let (role, pass) = (admission.role, &Pass::new(admission.role, Some((chain[0].clone(), tls.clone()))));
     tokio::select! {
         () = serve_calls(secured, routes, pass, &home, &flow) => {}
@@ -158,10 +154,12 @@ async fn serve_calls(
 ) {
     let certificate = pass.certificate();
     let (caller, visit) = (&home.caller, home.context.access.visit(home.address, certificate));
-    caller.client.get_or_init(|| ClientId::of(home.address, certificate));
+    let dispatcher =
+        Dispatcher { context: home.context.clone(), caller: caller.clone(), calls: flow.calls.clone() };
     let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
         let routes = if pass.mark(&mut request) { &routes.institutions } else { &routes.members };
         request.extensions_mut().insert(visit.clone());
+        flow.calls.is_submission.store(meter::is_submission(request.uri().path()), Relaxed);
         let response = meter::serve(
             &home.context,
             routes.clone(),
@@ -171,7 +169,7 @@ async fn serve_calls(
         );
         async { Ok::<_, Infallible>(response.await) }
     });
-    let mut builder = http2::Builder::new(home.clone());
+    let mut builder = http2::Builder::new(dispatcher);
     builder
         .timer(TokioTimer::new())
         .auto_date_header(false)
@@ -212,6 +210,7 @@ struct Flow {
     clogged: AtomicBool,
     /// What may be read before other tasks have had a turn.
     turn_bytes_left: AtomicUsize,
+    calls: Arc<NewCalls>,
 }
 
 impl Socket {
@@ -236,6 +235,7 @@ impl Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        ready!(self.flow.calls.poll_room(cx));
         let left = self.flow.turn_bytes_left.load(Relaxed);
         if left == 0 || !self.caller.enforce() {
             // Calls that have ended, and connections that were closed, need only a turn to give their bytes back.

@@ -6,13 +6,45 @@ use std::sync::Arc;
 use switchyard_api::{Cause, RecoverReply, RecoverRequest, Refusal};
 use switchyard_engine::Input;
 use switchyard_server::panics::uncontained;
+use switchyard_types::limits::{PROTOCOL_NAME_BYTES_MAX, VALIDATORS_MAX};
 use switchyard_types::{
-    Approved, Decision, EpochChain, Generation, Genesis, Handoff, Handoffs, Signature, ValidatorId, Verified,
+    Approved, Decision, EpochChain, Generation, Genesis, Handoff, Handoffs, KEYS_PER_MEMBER_MAX, Signature,
+    ValidatorId, Verified,
 };
 
 use crate::context::Context;
+use crate::read::{Quota, Source};
+use crate::room::Caller;
 
-pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<RecoverReply, Refusal> {
+pub async fn recover(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: RecoverRequest,
+) -> Result<RecoverReply, Refusal> {
+    let turn = context.turn(caller, Quota::Decisions, 1).await?;
+    // `behind` is an answer here, and no reason to try again.
+    turn.read(Source::Decision, move |context| Ok(take(context, &request))).await?
+}
+
+/// The decoder sets no limits, since it also reads stored decisions. No network can need one that passes these.
+fn is_within_limits(Approved { motion, approvals }: &Approved<Decision>, later: usize) -> bool {
+    let Decision { validators, starts, undone, .. } = motion;
+    let members = [
+        validators.len(),
+        starts.len(),
+        undone.newcomers.len(),
+        undone.validator_keys.len(),
+        undone.operator_keys.len(),
+        undone.sole_holders.len(),
+        undone.kept_seats.len(),
+        (approvals.len() + later).div_ceil(KEYS_PER_MEMBER_MAX),
+    ];
+    let mut protocols = undone.protocol.iter().chain(undone.switch.iter().map(|its| &its.protocol));
+    members.into_iter().all(|count| count <= VALIDATORS_MAX)
+        && protocols.all(|its| its.len() <= PROTOCOL_NAME_BYTES_MAX)
+}
+
+fn take(context: &Context, request: &RecoverRequest) -> Result<RecoverReply, Refusal> {
     let malformed = |error: std::io::Error| context.refusal(Cause::Malformed, error.to_string());
     let approved: Approved<Decision> = borsh::from_slice(&request.decision).map_err(malformed)?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);
@@ -21,6 +53,10 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
         [] => Vec::new(),
         bytes => borsh::from_slice(bytes).map_err(malformed)?,
     };
+    if !is_within_limits(&approved, later.len()) {
+        return Err(context
+            .refusal(Cause::TooLarge, "the decision has a longer list or name than any network can have"));
+    }
     let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
     let page = own.map_or(&[][..], |_| &request.handoffs);
     let chains = context.shown.lock().take(&context.sources.genesis, &handoffs, page);
@@ -128,7 +164,7 @@ impl Shown {
         let approvals = [approvals, later].concat();
         let approvers = |chain: &EpochChain| {
             let electorate = motion.electorate_on(&chain.before(motion.epoch), chain);
-            electorate.approvers(motion, Generation::first(chain.network()), &approvals).len()
+            electorate.tally(motion, Generation::first(chain.network()), &approvals).0.len()
         };
         if let Some(shown) = shown
             && self.lost.as_ref().is_none_or(|lost| approvers(shown) > approvers(lost))

@@ -3,11 +3,12 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | `gateway` | connections, and answers from commits; it never waits for a disk or for the ledger |
+//! | `gateway` | connections, submissions and their answers; it never waits for a disk or for the ledger |
+//! | `calls` | all other calls, and the questions that peers carry |
 //! | `intake` | checks signatures and cuts batches |
 //! | `retries`, `searches` | find first receipts on disk |
-//! | `readers` | the connections that only read, at a low priority |
-//! | `reads` | read the history, at a low priority |
+//! | `readers` | the connections that only read, and the calls of those who are beyond their ration, at a low priority |
+//! | `reads` | read the history and check decisions, at a low priority |
 //! | `ledger-reads` | reads the ledger |
 
 mod access;
@@ -15,6 +16,7 @@ mod connection;
 mod containment;
 mod context;
 mod decision;
+mod dispatch;
 mod events;
 mod framed;
 mod handle;
@@ -22,6 +24,7 @@ mod held;
 mod limits;
 mod meter;
 mod outlet;
+mod owner;
 mod pass;
 mod places;
 mod private;
@@ -35,6 +38,7 @@ mod stored;
 mod submit;
 mod threads;
 mod tls;
+mod usage;
 mod view;
 
 pub use access::ApiFigures;

@@ -14,6 +14,8 @@ pub const CONNECTION_CALLS_MAX: u32 = switchyard_server::http2::STREAMS_MAX;
 /// A connection reads this much and then lets its calls run. So the calls that a client opened and cancelled during
 /// a pause never add up to its room, or to the HTTP/2 library's limits on unserved frames.
 pub const READ_TURN_BYTES: usize = 8 << 10;
+/// It reads no further while so many of its calls wait for their thread.
+pub const UNSTARTED_CALLS_MAX: usize = 32;
 pub const HEADERS_BYTES_MAX: u32 = 16 << 10;
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 20;
 /// The buffers of TLS and HTTP/2.
@@ -97,10 +99,17 @@ pub const READ_WAIT_MAX: Duration = Duration::from_millis(500);
 pub const SHORT_REPLY_BYTES_MAX: usize = 16 << 10;
 pub const UNSENT_REPLIES_BYTES_MAX: usize = 512 << 10;
 pub const READS_OPEN_MAX: usize = 8192;
+/// A connection's work goes first for one part in so many of a thread, and that of a whole party for one in so many. Each may
+/// take its part of this period at once.
+pub const CONNECTION_THREAD_PARTS: u32 = 4;
+pub const PARTY_THREAD_PARTS: u32 = 2;
+pub const RATION_PERIOD: Duration = Duration::from_secs(1);
 /// How many threads read the disk for look-ups of receipts, for followers, and for all else.
 pub const LOOKUP_READS_MAX: usize = 2;
 pub const FOLLOWER_READS_MAX: usize = 2;
 pub const DISK_READS_MAX: usize = 2;
+/// A decision is judged beside those before it, so one is checked at a time.
+pub const DECISION_CHECKS_MAX: usize = 1;
 /// One thread reads the ledger. The other jobs wait at hand, so that it need not wait for whoever has the next.
 pub const LEDGER_READS_MAX: usize = 3;
 /// A connection has at most so many jobs of each kind in the threads' queues, so connections take turns there.

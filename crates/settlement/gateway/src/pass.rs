@@ -40,7 +40,7 @@ impl Pass {
 
     fn is_listed_by(&self, AskedFor(bic): &AskedFor) -> bool {
         let Some((_, fingerprint, tls)) = &self.client else { return false };
-        tls.borrow().institutions.get(fingerprint).is_some_and(|bics| bics.contains(bic))
+        tls.borrow().institutions.get(fingerprint).is_some_and(|bics| bics.iter().any(|(its, _)| its == bic))
     }
 
     /// False once the record by which it has made calls no longer admits it.

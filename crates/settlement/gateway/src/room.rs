@@ -3,40 +3,46 @@
 //! 1. All that a connection makes the validator hold is charged to its [`Caller`].
 //! 2. A connection whose calls hold more than half of what is still free is answered `busy`. A [sort](CallSort) of call
 //!    that holds next to nothing of that is still served, so a flood of one sort leaves the connection's others alone.
-//! 3. While the room is overdrawn no socket is read, and the connections that hold the most are closed.
-//! 4. A connection takes a place with its first call: a free one, or else that of the one that has been idle longest.
+//! 3. While the room is overdrawn no socket is read, and the [party](crate::owner) that holds the most loses connections.
+//! 4. A connection takes a place with its first call: a free one, or that of the one that has been idle longest, or else one of a
+//!    party that has more than its share.
 
+use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use switchyard_limits::{Allowance, Charge};
+use switchyard_trust::Fingerprint;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::held::HeldFinalities;
 use crate::limits::*;
-use crate::places::ClientId;
+use crate::owner::{self, Backer, ClientId, Owner};
 use crate::read::Lanes;
+use crate::usage::{Parties, Usage};
 
 pub struct Room {
     pub allowance: Arc<Allowance>,
     connections_max: usize,
     /// Oldest first.
     places: Mutex<Vec<Place>>,
+    parties: Parties,
 }
 
 /// It lasts until its connection's bytes are free.
 struct Place {
     all: Arc<Allowance>,
     activity: Arc<Mutex<Activity>>,
+    owner: Arc<Mutex<Owner>>,
     /// None once the connection has been told to close.
     task: Option<AbortHandle>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Activity {
     /// It has not been served yet, and may be a stranger's.
     Newcomer,
@@ -87,10 +93,12 @@ pub struct Caller {
     pub lanes: Lanes,
     pub finalities: Arc<HeldFinalities>,
     _buffers: Charge,
-    /// Set after the handshake.
-    pub client: std::sync::OnceLock<ClientId>,
+    owner: Arc<Mutex<Owner>>,
+    /// All who admit its certificate. Set after the handshake.
+    backers: OnceLock<Vec<Backer>>,
+    pub usage: Arc<Usage>,
     /// Set by its first submission.
-    pub visitor: std::sync::OnceLock<switchyard_door::Visitor>,
+    pub visitor: OnceLock<switchyard_door::Visitor>,
 }
 
 /// What lies inside the HTTP/2 library, as far as it can be told from outside.
@@ -112,39 +120,51 @@ impl Room {
         let besides_newcomers = sockets_max / (PLACES_PER_NEWCOMER + 1) * PLACES_PER_NEWCOMER;
         let connections_max =
             CONNECTIONS_MAX.min(bytes / 2 / CONNECTION_OVERHEAD_BYTES).min(besides_newcomers);
-        Arc::new(Self { allowance: Allowance::new(bytes), connections_max, places: Mutex::default() })
+        let (places, parties) = Default::default();
+        Arc::new(Self { allowance: Allowance::new(bytes), connections_max, places, parties })
     }
 
-    /// Has `serve` start a connection's task. When there are too many, the oldest newcomer gives way, so that
-    /// strangers cannot keep clients out by holding connections open.
-    pub fn admit(self: &Arc<Self>, serve: impl FnOnce(Arc<Caller>) -> AbortHandle) {
+    /// Has `serve` start a connection's task. When there are too many, the address or party with the most newcomers loses its
+    /// oldest, so that strangers cannot keep clients out by holding connections open, or by opening more.
+    pub fn admit(self: &Arc<Self>, address: IpAddr, serve: impl FnOnce(Arc<Caller>) -> AbortHandle) {
+        let caller = Caller::new(self);
+        caller.owner.lock().client = Some(ClientId::Address(address));
         let mut places = self.places.lock();
         places.retain(|place| place.all.held_bytes() > 0);
         let open_max = self.connections_max + self.connections_max.div_ceil(PLACES_PER_NEWCOMER);
         if places.iter().filter(|place| place.is_open()).count() >= open_max {
-            let oldest = places.iter_mut().find(|place| place.is_open() && place.is_newcomer());
-            oldest.expect("only so many have places").close();
+            let mut newcomers =
+                Vec::from_iter(places.iter_mut().rev().filter(|its| its.is_open() && its.is_newcomer()));
+            let owners = Vec::from_iter(newcomers.iter().map(|place| (place.owner(), 1)));
+            newcomers[owner::largest(&owners).expect("only so many have places")].close();
         }
-        let caller = Caller::new(self);
-        let (all, activity) = (caller.all.clone(), caller.activity.clone());
-        places.push(Place { all, activity, task: Some(serve(Arc::new(caller))) });
+        let (all, activity, owner) = (caller.all.clone(), caller.activity.clone(), caller.owner.clone());
+        places.push(Place { all, activity, owner, task: Some(serve(Arc::new(caller))) });
     }
 
-    /// Rule 4. Returns whether there is a place now.
-    fn make_place(&self) -> bool {
+    /// Rule 4. Returns whether the `newcomer` has a place now.
+    fn make_place(&self, newcomer: &Caller) -> bool {
         let mut places = self.places.lock();
-        let taken: Vec<_> =
+        let mut taken: Vec<_> =
             places.iter_mut().filter(|place| place.is_open() && !place.is_newcomer()).collect();
-        if taken.len() < self.connections_max {
-            return true;
+        let owners = Vec::from_iter(taken.iter().map(|place| place.owner()));
+        // Any member can list another's certificate, but must not draw its holder into a share that is used up.
+        let held_by = |backer: &&Backer| owners.iter().filter(|its| its.backer == **backer).count();
+        if let Some(backer) = newcomer.backers.get().into_iter().flatten().min_by_key(held_by) {
+            newcomer.owner.lock().backer = *backer;
         }
-        let is_idle = |place: &&mut Place| matches!(*place.activity.lock(), Activity::IdleSince(since) if since.elapsed() >= IDLE_TIME_MIN);
-        taken
-            .into_iter()
-            .filter(is_idle)
-            .min_by_key(|place| *place.activity.lock())
-            .map(Place::close)
-            .is_some()
+        if taken.len() >= self.connections_max {
+            let idle = taken
+                .iter()
+                .enumerate()
+                .filter_map(|(position, place)| Some((place.idle_since()?, position)));
+            let idlest = idle.min().filter(|(since, _)| since.elapsed() >= IDLE_TIME_MIN).map(|its| its.1);
+            let Some(giver) = idlest.or_else(|| owner::giver(owners, newcomer.owner())) else { return false };
+            taken[giver].close();
+        }
+        // Under the lock, since newcomers come on several threads.
+        *newcomer.activity.lock() = Activity::Calling;
+        true
     }
 
     /// Rule 3. Returns whether the room is within its limit already.
@@ -154,12 +174,15 @@ impl Room {
             let mut places = self.places.lock();
             let (mut open, closed): (Vec<_>, Vec<_>) = places.iter_mut().partition(|place| place.is_open());
             let mut freed: usize = closed.iter().map(|place| place.all.held_bytes()).sum();
-            open.sort_by_cached_key(|place| place.all.held_bytes());
-            while let Some(largest) = open.pop_if(|_| freed < excess) {
-                let bytes = largest.all.held_bytes();
-                tracing::debug!(bytes, "closing the client's connection that holds the most");
+            let mut holdings =
+                Vec::from_iter(open.iter().map(|place| (place.owner(), place.all.held_bytes())));
+            while freed < excess
+                && let Some(largest) = owner::largest(&holdings)
+            {
+                let (_, bytes) = holdings.swap_remove(largest);
+                tracing::debug!(bytes, "closing a connection of the client that holds the most");
                 freed += bytes;
-                largest.close();
+                open.swap_remove(largest).close();
             }
         }
         excess == 0
@@ -173,6 +196,14 @@ impl Place {
 
     fn is_newcomer(&self) -> bool {
         *self.activity.lock() == Activity::Newcomer
+    }
+
+    fn idle_since(&self) -> Option<Instant> {
+        if let Activity::IdleSince(since) = *self.activity.lock() { Some(since) } else { None }
+    }
+
+    fn owner(&self) -> Owner {
+        *self.owner.lock()
     }
 
     fn close(&mut self) {
@@ -199,17 +230,33 @@ impl Caller {
             lanes: Lanes::default(),
             finalities: HeldFinalities::new(&room.allowance, &all),
             _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
-            client: Default::default(),
+            owner: Arc::new(Owner { connection: Arc::as_ptr(&all).addr(), ..Owner::default() }.into()),
+            backers: OnceLock::new(),
+            usage: Usage::new(),
             visitor: Default::default(),
         }
+    }
+
+    /// After the handshake.
+    pub fn identify(&self, certificate: Fingerprint, is_institution: bool, backers: Vec<Backer>) {
+        let (owner, client) = (&mut *self.owner.lock(), Some(ClientId::Certificate(certificate)));
+        let backer = self.backers.get_or_init(|| backers).first().copied().unwrap_or_default();
+        *owner = Owner { backer, is_institution, client, ..*owner };
+    }
+
+    pub fn owner(&self) -> Owner {
+        *self.owner.lock()
     }
 
     /// Rule 4. A call comes only after the TLS handshake, so it shows that the client is authorised. The error is
     /// the number of places, when all are in use.
     pub fn begin_call(&self) -> Result<(), usize> {
         let is_newcomer = *self.activity.lock() == Activity::Newcomer;
-        if is_newcomer && !self.room.make_place() {
-            return Err(self.room.connections_max);
+        if is_newcomer {
+            if !self.room.make_place(self) {
+                return Err(self.room.connections_max);
+            }
+            self.usage.join(&self.room.parties, self.owner());
         }
         *self.activity.lock() = Activity::Calling;
         Ok(())
@@ -290,6 +337,8 @@ impl Caller {
 
 #[cfg(test)]
 pub mod tests {
+    use switchyard_types::ValidatorId;
+
     use super::*;
 
     /// A connection that does nothing until it is closed.
@@ -298,8 +347,12 @@ pub mod tests {
     }
 
     fn connect_task(room: &Arc<Room>) -> Option<(Arc<Caller>, tokio::task::JoinHandle<()>)> {
+        connect_from(room, 1)
+    }
+
+    fn connect_from(room: &Arc<Room>, host: u8) -> Option<(Arc<Caller>, tokio::task::JoinHandle<()>)> {
         let mut admitted = None;
-        room.admit(|caller| {
+        room.admit([127, 0, 0, host].into(), |caller| {
             let (_, task) = admitted.insert((caller, tokio::spawn(std::future::pending())));
             task.abort_handle()
         });
@@ -326,6 +379,26 @@ pub mod tests {
         tokio::time::advance(IDLE_TIME_MIN).await;
         assert_eq!(last.begin_call(), Ok(()));
         assert_eq!(open(&room), [true, false, false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_connections_from_one_address_leaves_anothers_handshake_alone() {
+        let room = Room::new(16 * CONNECTION_OVERHEAD_BYTES, usize::MAX);
+        let _client = connect_from(&room, 1);
+        let _flood = Vec::from_iter((0..100).map(|_| connect_from(&room, 2)));
+        assert!(open(&room)[0]);
+    }
+
+    #[tokio::test]
+    async fn a_certificate_that_two_members_admit_counts_for_the_one_with_fewer_places() {
+        let room = Room::new(8 * CONNECTION_OVERHEAD_BYTES, usize::MAX);
+        let call = |certificate, backers: &[u16]| {
+            let (caller, member) = (connect(&room).unwrap(), |its: &u16| Backer::Member(ValidatorId(*its)));
+            caller.identify([certificate; 32], false, backers.iter().map(member).collect());
+            caller.begin_call().map(|()| caller)
+        };
+        let _liars = [1, 2, 3, 4].map(|certificate| call(certificate, &[0]).unwrap());
+        assert!(call(5, &[0]).is_err() && call(6, &[0, 1]).is_ok());
     }
 
     #[tokio::test]

@@ -68,7 +68,7 @@ async fn accept(listener: TcpListener, routes: Services, context: &Arc<Context>)
     let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
     loop {
         match listener.accept().await.and_then(|(socket, from)| Ok((configure(socket)?, from))) {
-            Ok((socket, from)) => context.room.admit(|caller| {
+            Ok((socket, from)) => context.room.admit(from.ip(), |caller| {
                 let home = Home { caller, address: from.ip(), context: context.clone() };
                 tokio::spawn(connection::serve(socket, context.config.tls.clone(), routes.clone(), home))
                     .abort_handle()

@@ -182,9 +182,7 @@ impl Validator for Service {
 
     async fn recover(&self, request: Request<RecoverRequest>) -> Reply<RecoverReply> {
         self.require_writer(&request)?;
-        let caller = caller(&request);
-        let _turn = self.0.turn(&caller, Quota::Decisions, 1).await?;
-        reply(decision::recover(&self.0, request.into_inner()).await)
+        reply(decision::recover(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn fetch(&self, request: Request<FetchRequest>) -> Reply<FetchReply> {

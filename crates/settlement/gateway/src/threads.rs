@@ -1,5 +1,8 @@
-//! The threads that serve reads. Payments go before them whenever cores are short.
+//! The threads that serve all but submissions, so that no other call can keep a payment waiting.
 
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
 use std::{io, thread};
 
 use switchyard_replica::Deputy;
@@ -7,7 +10,9 @@ use switchyard_server::panics::contain;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
-use crate::limits::{DISK_READS_MAX, FOLLOWER_READS_MAX, LOOKUP_READS_MAX};
+use crate::limits::{DECISION_CHECKS_MAX, DISK_READS_MAX, FOLLOWER_READS_MAX, LOOKUP_READS_MAX};
+use crate::room::Caller;
+use crate::usage::{Usage, Work, thread_time};
 
 /// Beside a thread of normal priority, one of these gets a tenth of a core. So reads slow down, but never stop.
 #[cfg(target_os = "linux")]
@@ -16,14 +21,16 @@ const READS_NICENESS: i32 = 10;
 pub struct Threads {
     /// The gateway's own.
     pub payers: Handle,
+    /// Payments may be waiting for these calls, so it keeps the normal priority.
+    calls: Handle,
     /// It runs at a low priority, and so do its blocking threads.
     pub readers: Handle,
     /// Execution waits for whoever holds the ledger's lock, so that thread keeps the normal priority.
     ledger: Deputy,
 }
 
-/// Dropping it ends the tasks of [`Threads::readers`].
-pub struct Running(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
+/// Dropping it ends the tasks of the readers, and then those of the calls, whose timers the readers may have taken over.
+pub struct Running(Vec<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
 
 impl Threads {
     pub fn start(payers: Handle) -> io::Result<(Self, Running)> {
@@ -37,15 +44,25 @@ impl Threads {
             .enable_all()
             .thread_name("reads")
             .on_thread_start(give_way.clone())
-            .max_blocking_threads(DISK_READS_MAX + FOLLOWER_READS_MAX + LOOKUP_READS_MAX)
+            .max_blocking_threads(
+                DISK_READS_MAX + FOLLOWER_READS_MAX + LOOKUP_READS_MAX + DECISION_CHECKS_MAX,
+            )
             .build()?;
-        let (readers, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-        let thread = thread::Builder::new().name("readers".into()).spawn(move || {
-            give_way();
-            runtime.block_on(stopped).ok();
-            runtime.shutdown_background();
-        })?;
-        Ok((Self { payers, readers, ledger }, Running(Some((stop, thread)))))
+        let mut running = Running(Vec::new());
+        let readers = running.add("readers", runtime, give_way)?;
+        let calls = running.add("calls", Builder::new_current_thread().enable_all().build()?, || ())?;
+        Ok((Self { payers, calls, readers, ledger }, running))
+    }
+
+    /// Runs a call that is no submission, and charges its time to its `caller`.
+    pub fn spawn_call(&self, caller: &Caller, call: impl Future<Output = ()> + Send + 'static) {
+        let (usage, readers) = (caller.usage.clone(), self.readers.clone());
+        let call = usage.clone().govern(call);
+        if caller.only_reads() || usage.is_overdrawn(Work::Calls) {
+            readers.spawn(call);
+        } else {
+            self.calls.spawn(run_within_ration(usage, call, readers));
+        }
     }
 
     pub fn on_ledger_thread<T: Send + 'static>(
@@ -63,7 +80,41 @@ impl Threads {
     }
 }
 
+/// Thousands of calls may have begun before the first is charged, so each looks at the ration whenever it wakes.
+fn run_within_ration(
+    usage: Arc<Usage>,
+    call: impl Future<Output = ()> + Send + 'static,
+    readers: Handle,
+) -> impl Future<Output = ()> {
+    let mut call = Some(Box::pin(call));
+    poll_fn(move |task| {
+        if let Some(call) = call.take_if(|_| usage.is_overdrawn(Work::Calls)) {
+            readers.spawn(call);
+        }
+        let Some(call) = &mut call else { return Poll::Ready(()) };
+        let (began, polled) = (thread_time(), call.as_mut().poll(task));
+        usage.charge(Work::Calls, thread_time().saturating_sub(began));
+        polled
+    })
+}
+
 impl Running {
+    fn add(
+        &mut self,
+        name: &str,
+        runtime: Runtime,
+        prepare: impl FnOnce() + Send + 'static,
+    ) -> io::Result<Handle> {
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            prepare();
+            runtime.block_on(stopped).ok();
+            runtime.shutdown_background();
+        })?;
+        self.0.push((stop, thread));
+        Ok(handle)
+    }
+
     /// The readers stop first. A connection that has moved to them keeps timers of the `payers`, which panic once that has gone.
     pub fn stop_with(self, payers: Runtime) {
         drop(self);
@@ -73,7 +124,7 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.0.take() {
+        for (stop, thread) in self.0.drain(..) {
             drop(stop);
             thread.join().ok();
         }
@@ -104,6 +155,8 @@ mod tests {
     use tokio::time::{Sleep, sleep};
 
     use super::*;
+    use crate::limits::{CONNECTION_THREAD_PARTS, RATION_PERIOD};
+    use crate::room::{Room, tests::connect};
 
     /// Looks at its timer at the last moment at which its task could.
     struct Connection(Pin<Box<Sleep>>, mpsc::Sender<Poll<()>>);
@@ -120,6 +173,21 @@ mod tests {
         let (threads, _running) = Threads::start(payers.handle().clone()).unwrap();
         assert!(threads.on_ledger_thread(|| -> u8 { panic!("on purpose") }).blocking_recv().is_err());
         assert_eq!(threads.on_ledger_thread(|| 7).blocking_recv(), Ok(7));
+    }
+
+    #[tokio::test]
+    async fn a_call_moves_to_the_readers_once_its_caller_is_beyond_its_ration() {
+        let (threads, _running) = Threads::start(Handle::current()).unwrap();
+        let (caller, (done, names)) = (connect(&Room::new(1 << 20, usize::MAX)).unwrap(), oneshot::channel());
+        let name = || thread::current().name().unwrap().to_owned();
+        threads.spawn_call(&caller, async move {
+            let first = name();
+            let began = thread_time();
+            while thread_time() < began + 2 * RATION_PERIOD / CONNECTION_THREAD_PARTS {}
+            tokio::task::yield_now().await;
+            done.send([first, name()]).unwrap();
+        });
+        assert_eq!(names.await.unwrap(), ["calls", "readers"]);
     }
 
     #[test]

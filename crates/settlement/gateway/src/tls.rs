@@ -5,19 +5,25 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustls::pki_types::CertificateDer;
-use switchyard_trust::{Admission, Chain, Clients, Fingerprint, TrustList, now, server_config};
+use switchyard_trust::{
+    Admission, Chain, Clients, Fingerprint, Role, TrustList, fingerprint, now, server_config,
+};
+use switchyard_types::{ValidatorId, ValidatorSet};
 use tokio_rustls::TlsAcceptor;
 
 use crate::StartError;
+use crate::owner::Backer;
 
-/// For each certificate, the BICs of the institutions whose records list it.
-pub type InstitutionClients = HashMap<Fingerprint, Vec<String>>;
+/// For each certificate, the BICs of the institutions whose records list it, each with the member that answers for it.
+pub type InstitutionClients = HashMap<Fingerprint, Vec<(String, ValidatorId)>>;
 
 #[derive(Clone)]
 pub struct Tls {
     pub(crate) acceptor: TlsAcceptor,
     clients: Arc<Clients>,
     pub(crate) institutions: Arc<InstitutionClients>,
+    /// The members that have posted each certificate.
+    posters: Arc<HashMap<Fingerprint, Vec<ValidatorId>>>,
     chain: Arc<Chain>,
     /// When its own certificate is valid, in seconds since 1970.
     pub validity: Range<i64>,
@@ -38,17 +44,22 @@ impl Tls {
     /// are `restricted`. Those of `institutions` see only their own.
     pub fn admitting(
         [certificate, key, client_authority, reader_authority]: [&[u8]; 4],
-        posted: impl IntoIterator<Item = Fingerprint>,
-        restricted: impl IntoIterator<Item = Fingerprint>,
+        posted: impl IntoIterator<Item = (Fingerprint, ValidatorId)>,
+        restricted: impl IntoIterator<Item = (Fingerprint, ValidatorId)>,
         institutions: Arc<InstitutionClients>,
     ) -> Result<Self, StartError> {
         let blame = |setting| move |cause| StartError::Tls { setting, cause };
+        let mut posters = HashMap::<_, Vec<_>>::new();
+        let mut note = |(certificate, member)| {
+            posters.entry(certificate).or_default().push(member);
+            certificate
+        };
         let clients = Arc::new(Clients {
             writers: TrustList::parse(client_authority)
                 .map_err(blame("client_authority"))?
-                .with_posted(posted),
+                .with_posted(posted.into_iter().map(&mut note)),
             readers: TrustList::parse(reader_authority).map_err(blame("reader_authority"))?,
-            restricted: TrustList::default().with_posted(restricted),
+            restricted: TrustList::default().with_posted(restricted.into_iter().map(&mut note)),
             institutions: TrustList::default().with_posted(institutions.keys().copied()),
         });
         if clients.writers.is_empty() && institutions.is_empty() {
@@ -59,12 +70,31 @@ impl Tls {
         let chain = Chain::parse(certificate).map_err(blame("certificate"))?;
         let validity = chain.validity.clone();
         let config = server_config(chain.clone().with_key(key).map_err(blame("key"))?, clients.clone());
-        Ok(Self { acceptor: Arc::new(config).into(), clients, institutions, chain: chain.into(), validity })
+        Ok(Self {
+            acceptor: Arc::new(config).into(),
+            clients,
+            institutions,
+            posters: posters.into(),
+            chain: chain.into(),
+            validity,
+        })
     }
 
     pub(crate) fn admit(&self, chain: &[CertificateDer]) -> Option<Admission> {
         let (own, intermediates) = chain.split_first()?;
         self.clients.admit(own, intermediates, now()).ok()
+    }
+
+    /// All on whose word it admits the client with this `chain` in this `role`.
+    pub(crate) fn backers(&self, chain: &[CertificateDer], role: Role) -> Vec<Backer> {
+        let Some((own, intermediates)) = chain.split_first() else { return Vec::new() };
+        let certificate = fingerprint(own);
+        if role == Role::Institution {
+            let sponsors = self.institutions.get(&certificate).into_iter().flatten().map(|(_, its)| *its);
+            return ValidatorSet::from_iter(sponsors).iter().map(Backer::Member).collect();
+        }
+        let posters = self.posters.get(&certificate).into_iter().flatten().copied().map(Backer::Member);
+        self.clients.listing_of(own, intermediates).map(Backer::Listing).into_iter().chain(posters).collect()
     }
 
     /// For how long every listed client and authority, and every authority of its own chain, stays valid; zero if one has expired.

@@ -66,24 +66,62 @@ impl Electorate {
         generation: Generation,
         approvals: &[(ValidatorId, Signature)],
     ) -> ValidatorSet {
-        let approves = |member: &ValidatorId| {
+        let numbers = (0..self.keys.len().min(limits::VALIDATORS_MAX) as u16).map(ValidatorId);
+        numbers.filter(self.checker(motion, generation, approvals)).collect()
+    }
+
+    /// The approvers, and whether each set has a quorum of them. It looks no further than the first set that has none: a
+    /// motion names the later sets and their keys itself, so anybody could have thousands of signatures checked.
+    pub fn tally(
+        &self,
+        motion: &impl Approvable,
+        generation: Generation,
+        approvals: &[(ValidatorId, Signature)],
+    ) -> (ValidatorSet, Result<(), ProofError>) {
+        let approves = self.checker(motion, generation, approvals);
+        let (mut checked, mut approvers) = (ValidatorSet::default(), ValidatorSet::default());
+        for set in &self.sets {
+            for member in set.iter() {
+                if checked.insert(member) && approves(&member) {
+                    approvers.insert(member);
+                }
+            }
+            let (found, needed) = (set.iter().filter(|its| approvers.contains(*its)).count(), quorum_of(set));
+            if found < needed {
+                return (approvers, Err(ProofError::TooFewSigners { found, needed }));
+            }
+        }
+        (approvers, Ok(()))
+    }
+
+    /// Says whether a member has approved.
+    fn checker<M: Approvable>(
+        &self,
+        motion: &M,
+        generation: Generation,
+        approvals: &[(ValidatorId, Signature)],
+    ) -> impl Fn(&ValidatorId) -> bool {
+        let (context, bytes) = (M::approval_context(generation), encode(motion));
+        move |member| {
             let mut own =
                 approvals.iter().filter(|(approver, _)| approver == member).take(KEYS_PER_MEMBER_MAX);
-            self.key_of(*member)
-                .is_some_and(|key| own.any(|(_, its)| motion.is_approved_by(generation, key, its)))
-        };
-        (0..self.keys.len().min(limits::VALIDATORS_MAX) as u16).map(ValidatorId).filter(approves).collect()
+            self.key_of(*member).is_some_and(|key| own.any(|(_, its)| key.verifies(&context, &bytes, its)))
+        }
     }
 
     /// How many of the `approvers` count, and how many it takes, in the set that is furthest from its quorum.
     pub fn count(&self, approvers: impl Iterator<Item = ValidatorId> + Clone) -> (usize, usize) {
         let count = |set: &ValidatorSet| {
             let found = approvers.clone().filter(|member| set.contains(*member)).count();
-            (found, Committee::new(set.len().max(1)).quorum(FaultModel::Byzantine))
+            (found, quorum_of(set))
         };
         let counts = self.sets.iter().map(count);
         counts.min_by_key(|(found, needed)| *found as isize - *needed as isize).expect("there is a set")
     }
+}
+
+fn quorum_of(set: &ValidatorSet) -> usize {
+    Committee::new(set.len().max(1)).quorum(FaultModel::Byzantine)
 }
 
 impl From<&[PublicKey]> for Electorate {
@@ -133,11 +171,7 @@ impl<M: Approvable> Approved<M> {
 
     /// Whether enough `members` are among the approvers, whatever other keys have approved too.
     pub fn has_quorum_of(&self, generation: Generation, members: &Electorate) -> bool {
-        let electorate = self.motion.electorate(members);
-        let approvers =
-            Vec::from_iter(electorate.approvers(&self.motion, generation, &self.approvals).iter());
-        let (found, needed) = electorate.count(approvers.into_iter());
-        found >= needed
+        self.motion.electorate(members).tally(&self.motion, generation, &self.approvals).1.is_ok()
     }
 
     pub fn into_verified(
@@ -169,11 +203,7 @@ impl Approved<Decision> {
         }
         for chain in newest {
             let electorate = self.motion.electorate_on(kept, chain);
-            let approvers = electorate.approvers(&self.motion, Generation::first(kept.network()), &approvals);
-            let (found, needed) = electorate.count(Vec::from_iter(approvers.iter()).into_iter());
-            if found < needed {
-                return Err(ProofError::TooFewSigners { found, needed });
-            }
+            electorate.tally(&self.motion, Generation::first(kept.network()), &approvals).1?;
         }
         Ok(Verified::new(self.motion.clone()))
     }

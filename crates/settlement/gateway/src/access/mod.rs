@@ -79,16 +79,16 @@ struct Name {
 
 pub struct Access {
     figures: Arc<ApiFigures>,
-    /// Each runtime has its own log, so that payments never wait for a lock that a thread of low priority holds.
+    /// The readers have their own log, so that payments never wait for a lock that a thread of low priority holds.
     payers: Log,
     readers: Log,
-    payers_runtime: tokio::runtime::Id,
+    readers_runtime: tokio::runtime::Id,
 }
 
 impl Access {
     pub fn start(figures: Arc<ApiFigures>, threads: &Threads) -> Arc<Self> {
         let (payers, readers) = Default::default();
-        let access = Arc::new(Self { figures, payers, readers, payers_runtime: threads.payers.id() });
+        let access = Arc::new(Self { figures, payers, readers, readers_runtime: threads.readers.id() });
         for runtime in [&threads.payers, &threads.readers] {
             let (access, readers) = (access.clone(), threads.readers.clone());
             runtime.spawn(async move { access.log().keep(&readers).await });
@@ -111,8 +111,9 @@ impl Access {
     }
 
     fn log(&self) -> &Log {
-        let is_payer = tokio::runtime::Handle::try_current().is_ok_and(|own| own.id() == self.payers_runtime);
-        if is_payer { &self.payers } else { &self.readers }
+        let is_reader =
+            tokio::runtime::Handle::try_current().is_ok_and(|own| own.id() == self.readers_runtime);
+        if is_reader { &self.readers } else { &self.payers }
     }
 }
 

@@ -50,6 +50,14 @@ impl Kind {
     }
 }
 
+fn method_at(path: &str) -> Option<&str> {
+    path.strip_prefix("/switchyard.v1.Validator/")
+}
+
+pub fn is_submission(path: &str) -> bool {
+    matches!(method_at(path), Some("Submit" | "SubmitStream"))
+}
+
 /// The call is counted at once, and not when its task first runs.
 pub fn serve(
     context: &Arc<Context>,
@@ -58,10 +66,9 @@ pub fn serve(
     noted: OpenCall,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Response<Body>> + use<> {
-    let method = request.uri().path().strip_prefix("/switchyard.v1.Validator/");
-    for (prefix, has_called) in [("Submit", &caller.has_submitted), ("Follow", &caller.has_followed)] {
-        has_called.fetch_or(method.is_some_and(|method| method.starts_with(prefix)), Relaxed);
-    }
+    let method = method_at(request.uri().path());
+    caller.has_submitted.fetch_or(is_submission(request.uri().path()), Relaxed);
+    caller.has_followed.fetch_or(method.is_some_and(|method| method.starts_with("Follow")), Relaxed);
     let (kind, sort) = (Kind::of(method), CallSort::of(method));
     let (context, place) = (context.clone(), caller.begin_call());
     let call = Call::open(caller, kind, sort, &request);

@@ -109,9 +109,11 @@ pub async fn ask(context: &Arc<Context>, number: u32, question: &[u8]) -> tonic:
 /// Takes the contents of a peer's `Message::ProxiedRequest`. It does not block.
 pub fn take(context: &Arc<Context>, peer: ValidatorId, bytes: &[u8]) {
     if let Some(exchange) = Exchange::take(context, peer, bytes) {
-        let ration = exchange.peer().ration.clone();
+        let (ration, caller) = (exchange.peer().ration.clone(), exchange.peer().caller.clone());
         let answer = exchange.share.clone().unless_recalled(answer(exchange));
-        context.threads.payers.spawn(ration.govern(async { timeout(PROXY_TIME_MAX, answer).await }));
+        context
+            .threads
+            .spawn_call(&caller, ration.govern(async { _ = timeout(PROXY_TIME_MAX, answer).await }));
     }
 }
 

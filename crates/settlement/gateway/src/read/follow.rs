@@ -74,7 +74,7 @@ pub fn follow<T: Message + 'static>(
         (context.place_among(&context.turns.followers, &caller)?, context.clone(), Arc::new(read));
     // The call itself has waited for a proof.
     let mut proved = context.view.height();
-    let produce = async move |context: &Arc<Context>, outlet: Outlet<T>| {
+    let mut produce = async move |context: &Arc<Context>, outlet: Outlet<T>| {
         await_first_block(context, &span).await?;
         while next <= until {
             context.view.reached(next).await;
@@ -93,7 +93,7 @@ pub fn follow<T: Message + 'static>(
         }
         Ok(())
     };
-    Ok(Outlet::spawn(caller, place, |outlet| async move {
-        context.contain_call(produce(&context, outlet)).await?
-    }))
+    let usage = caller.usage.clone();
+    let contained = |outlet| async move { context.contain_call(produce(&context, outlet)).await? };
+    Ok(Outlet::spawn(caller, place, |outlet| usage.govern(contained(outlet))))
 }

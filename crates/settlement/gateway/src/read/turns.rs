@@ -9,7 +9,7 @@ use switchyard_ledger::{Ledger, ReadError};
 use switchyard_limits::Debt;
 use switchyard_replica::AnyLedger;
 use switchyard_types::Height;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::quotas::{QUOTAS, Quota};
@@ -21,6 +21,7 @@ use crate::places::{Place, Places};
 use crate::proxy::Ration;
 use crate::room::Caller;
 use crate::stored::behind;
+use crate::usage::{Usage, Work};
 
 /// Calls may come this much ahead of an even pace without waiting.
 const BURST: Duration = Duration::from_millis(50);
@@ -34,6 +35,8 @@ pub struct Turns {
     /// Apart from the streams, since the reader of a stream needs digests to check it.
     pub(super) digests: Places,
     threads: [Arc<Semaphore>; Source::COUNT],
+    /// Those who are beyond their ration queue here first. So others wait only for the jobs that are running.
+    overdrawn: [Arc<Semaphore>; Source::COUNT],
     old_state: Semaphore,
 }
 
@@ -45,6 +48,8 @@ pub enum Source {
     Lookup,
     /// The history, for a stream or its digest.
     Follower,
+    /// The check of a decision to recover.
+    Decision,
     Disk,
 }
 
@@ -54,17 +59,44 @@ impl Source {
 
 impl Turns {
     pub fn new() -> Self {
+        let threads = || {
+            [LEDGER_READS_MAX, LOOKUP_READS_MAX, FOLLOWER_READS_MAX, DECISION_CHECKS_MAX, DISK_READS_MAX]
+                .map(|count| Arc::new(Semaphore::new(count)))
+        };
         Self {
             quotas: Quota::ALL.map(|quota| ReadLimiter::new(quota.per_second())),
             closed_at: Mutex::default(),
             uplink: UplinkShare::new(),
             followers: Places::new(FOLLOWERS_MAX),
             digests: Places::new(FOLLOWERS_MAX),
-            threads: [LEDGER_READS_MAX, LOOKUP_READS_MAX, FOLLOWER_READS_MAX, DISK_READS_MAX]
-                .map(|count| Arc::new(Semaphore::new(count))),
+            threads: threads(),
+            overdrawn: threads(),
             old_state: Semaphore::new(DISK_READS_MAX - 1),
         }
     }
+
+    async fn thread(&self, source: Source, usage: Option<Arc<Usage>>) -> Thread {
+        let acquire = async |queues: &[Arc<Semaphore>]| {
+            queues[source as usize].clone().acquire_owned().await.expect("the queue is never closed")
+        };
+        let is_overdrawn = || usage.as_ref().is_some_and(|its| its.is_overdrawn(Work::Jobs));
+        if !is_overdrawn() {
+            let place = acquire(&self.threads).await;
+            // Its earlier jobs have been charged while it waited.
+            if !is_overdrawn() {
+                return Thread { charged: usage, _places: (place, None) };
+            }
+        }
+        let behind = acquire(&self.overdrawn).await;
+        Thread { charged: None, _places: (acquire(&self.threads).await, Some(behind)) }
+    }
+}
+
+/// The right to run one job.
+struct Thread {
+    /// Its caller, if that has gone first.
+    charged: Option<Arc<Usage>>,
+    _places: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
 }
 
 /// A limit that delays calls before it refuses them: a client that asks in a loop is slowed, where quick
@@ -185,12 +217,13 @@ impl Context {
                 Some((queue, patience)) => Some(self.queue_for(queue, patience).await?),
                 None => None,
             };
-            let thread = self.turns.threads[source as usize].clone().acquire_owned().await;
+            let thread = self.turns.thread(source, Usage::current()).await;
             let (context, read, ration) = (self.clone(), read.clone(), Ration::current());
             let job = move || {
                 let (began, result) = (Instant::now(), context.contain(|| read(&context)));
                 let result = result.unwrap_or_else(|| Err(context.refusal(Cause::Busy, PANICKED)));
                 ration.inspect(|ration| ration.charge(began.elapsed()));
+                thread.charged.iter().for_each(|usage| usage.charge(Work::Jobs, began.elapsed()));
                 // Nobody is charged for a result until its caller takes it, so it keeps its place until then.
                 (result, thread)
             };
@@ -209,5 +242,30 @@ impl Context {
 
     pub(super) fn stopping(&self) -> Refusal {
         self.refusal(Cause::Behind, "this validator is stopping")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_within_its_ration_waits_only_for_the_running_job_of_one_beyond_it() {
+        let (turns, flooder) = (Turns::new(), Usage::new());
+        let queue = |usage| Box::pin(turns.thread(Source::Decision, Some(usage)));
+        let task = &mut std::task::Context::from_waker(Waker::noop());
+        let running = queue(flooder.clone()).await;
+        let mut flood = Vec::from_iter((0..20).map(|_| queue(flooder.clone())));
+        assert!(flood.iter_mut().all(|job| job.as_mut().poll(task).is_pending()));
+        let mut other = queue(Usage::new());
+        assert!(other.as_mut().poll(task).is_pending());
+
+        flooder.charge(Work::Jobs, Duration::from_secs(3600));
+        drop(running);
+
+        assert!(flood.iter_mut().all(|job| job.as_mut().poll(task).is_pending()));
+        assert!(other.as_mut().poll(task).is_ready());
     }
 }

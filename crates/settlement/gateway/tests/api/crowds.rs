@@ -2,12 +2,18 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use switchyard_api::*;
 use switchyard_gateway::Tls;
+use switchyard_types::ValidatorId;
 use tokio::sync::watch;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Identity};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_client::HealthClient;
 
 use crate::validator::*;
 
@@ -107,4 +113,35 @@ async fn thousands_of_clients_are_admitted_and_one_that_is_struck_off_loses_its_
     junk.submissions.push(Default::default());
     kept.0.send(junk).await.unwrap();
     assert_eq!(kept.1.message().await.unwrap().unwrap().answers.len(), 1);
+}
+
+#[tokio::test]
+async fn one_sponsors_institutions_with_a_certificate_for_each_place_keep_no_member_out() {
+    let (certificate, key) = identity("validator".into());
+    let clients: Vec<_> = (0..PLACES + 4).map(|number| identity(format!("client {number}"))).collect();
+    let ([listed, overseer, sponsor, last_bank], banks) = clients.split_first_chunk().unwrap();
+    let print = |(pem, _): &(String, String)| {
+        switchyard_trust::fingerprint(&CertificateDer::from_pem_slice(pem.as_bytes()).unwrap())
+    };
+    let posted = [(print(overseer), ValidatorId(3)), (print(sponsor), ValidatorId(1))];
+    let record = |bank| (print(bank), vec![("AAAADEFFXXX".into(), ValidatorId(1))]);
+    let institutions = Arc::new(banks.iter().chain([last_bank]).map(record).collect());
+    let files = [certificate.as_bytes(), key.as_bytes(), listed.0.as_bytes(), b""];
+    let tls = watch::channel(Tls::admitting(files, posted, [], institutions).unwrap()).1;
+    let validator = Validator::start("127.0.0.1:0", Some(tls)).unwrap();
+    let keep_calling = async |(own, key): &(String, String)| {
+        let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&certificate));
+        let endpoint = Channel::from_shared(format!("https://{}", validator.address)).unwrap();
+        let channel = endpoint.tls_config(tls.identity(Identity::from_pem(own, key))).unwrap().connect_lazy();
+        HealthClient::new(channel).watch(HealthCheckRequest::default()).await
+    };
+    let mut open = Vec::new();
+    for bank in banks {
+        open.push(keep_calling(bank).await.unwrap());
+    }
+    assert_eq!(cause(keep_calling(last_bank).await), Cause::Busy);
+
+    for member in [listed, overseer, sponsor].repeat(5) {
+        open.push(keep_calling(member).await.unwrap());
+    }
 }

@@ -16,5 +16,6 @@ mod reads;
 mod shares;
 mod submit;
 mod terms;
+mod threads;
 mod validator;
 mod vectors;

@@ -28,7 +28,7 @@ async fn a_line_past_the_end_of_its_block_is_not_found() {
 async fn a_read_that_panics_is_counted_and_its_connection_is_served_on() {
     let mut validator = Validator::new();
     let mut api = validator.api();
-    validator.has_bug.store(true, Relaxed);
+    *validator.on_status.lock() = Box::new(|| panic!("on purpose"));
     let call = Some(question::Call::GetStatus(StatusRequest::default()));
     let question = Question { call, ..Question::default() }.encode_to_vec().into();
     let direct = api.get_status(StatusRequest::default()).await.unwrap_err();

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use switchyard_api::*;
 use switchyard_engine::wire::Message;
 use switchyard_engine::{Input, ReadQuestion, ReadVerdict, Room};
@@ -34,8 +35,8 @@ pub struct Validator {
     pub inputs: mpsc::UnboundedReceiver<Input>,
     pub proxied: mpsc::UnboundedReceiver<(ValidatorId, Message)>,
     pub figures: Arc<ApiFigures>,
-    /// While this is set, asking for the engine's status panics.
-    pub has_bug: Arc<AtomicBool>,
+    /// Runs whenever a call asks for the engine's status, on that call's thread.
+    pub on_status: Arc<Mutex<Box<dyn FnMut() + Send>>>,
     is_unconfirmed: Arc<AtomicBool>,
 }
 
@@ -95,8 +96,9 @@ impl Validator {
         let is_unconfirmed = Arc::new(AtomicBool::new(false));
         let (unconfirmed, (canonical, mut questions)) = (is_unconfirmed.clone(), mpsc::unbounded_channel());
         let (links, proxied) = mpsc::unbounded_channel();
-        let (figures, has_bug) = (Arc::<ApiFigures>::default(), Arc::new(AtomicBool::new(false)));
-        let bug = has_bug.clone();
+        let (figures, on_status) =
+            (Arc::<ApiFigures>::default(), Arc::new(Mutex::new(Box::new(|| ()) as Box<dyn FnMut() + Send>)));
+        let hook = on_status.clone();
         let sources = Sources {
             genesis: chain.genesis.clone(),
             seat: Seat::Validator {
@@ -113,7 +115,10 @@ impl Validator {
                 }
                 input => drop(engine.send(input)),
             }),
-            status: Box::new(move || bug.load(Relaxed).then(|| panic!("on purpose"))),
+            status: Box::new(move || {
+                hook.lock()();
+                None
+            }),
             health: Box::new(Health::default),
             figures: figures.clone(),
             observe: Box::new(|_, _| {}),
@@ -126,7 +131,7 @@ impl Validator {
             }
         });
         gateway.set_intake(Ok(ROOM));
-        Ok(Self { chain, gateway, address, inputs, proxied, figures, has_bug, is_unconfirmed })
+        Ok(Self { chain, gateway, address, inputs, proxied, figures, on_status, is_unconfirmed })
     }
 
     /// The term of the buffer cap for clients' submissions.
