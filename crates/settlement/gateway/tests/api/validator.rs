@@ -8,10 +8,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use switchyard_api::*;
 use switchyard_engine::wire::Message;
 use switchyard_engine::{Input, ReadQuestion, ReadVerdict, Room};
-use switchyard_gateway::{Config, Gateway, Health, Seat, Sources, StartError, Tls};
+use switchyard_gateway::{ApiFigures, Config, Gateway, Health, Seat, Sources, StartError, Tls};
 use switchyard_replica::{Disks, Memory, MemoryDisk};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
@@ -33,6 +34,9 @@ pub struct Validator {
     pub address: SocketAddr,
     pub inputs: mpsc::UnboundedReceiver<Input>,
     pub proxied: mpsc::UnboundedReceiver<(ValidatorId, Message)>,
+    pub figures: Arc<ApiFigures>,
+    /// Runs whenever a call asks for the engine's status, on that call's thread.
+    pub on_status: Arc<Mutex<Box<dyn FnMut() + Send>>>,
     is_unconfirmed: Arc<AtomicBool>,
 }
 
@@ -92,6 +96,9 @@ impl Validator {
         let is_unconfirmed = Arc::new(AtomicBool::new(false));
         let (unconfirmed, (canonical, mut questions)) = (is_unconfirmed.clone(), mpsc::unbounded_channel());
         let (links, proxied) = mpsc::unbounded_channel();
+        let (figures, on_status) =
+            (Arc::<ApiFigures>::default(), Arc::new(Mutex::new(Box::new(|| ()) as Box<dyn FnMut() + Send>)));
+        let hook = on_status.clone();
         let sources = Sources {
             genesis: chain.genesis.clone(),
             seat: Seat::Validator {
@@ -108,9 +115,12 @@ impl Validator {
                 }
                 input => drop(engine.send(input)),
             }),
-            status: Box::new(|| None),
+            status: Box::new(move || {
+                hook.lock()();
+                None
+            }),
             health: Box::new(Health::default),
-            figures: Arc::default(),
+            figures: figures.clone(),
             observe: Box::new(|_, _| {}),
         };
         let gateway = Arc::new(Gateway::start(listener, config, sources)?);
@@ -121,7 +131,7 @@ impl Validator {
             }
         });
         gateway.set_intake(Ok(ROOM));
-        Ok(Self { chain, gateway, address, inputs, proxied, is_unconfirmed })
+        Ok(Self { chain, gateway, address, inputs, proxied, figures, on_status, is_unconfirmed })
     }
 
     /// The term of the buffer cap for clients' submissions.
