@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: "A bug in {{ $labels.instance }} has ended a read. Report the line `a read has panicked` of its log."
 
+      - alert: SwitchyardActivationDue
+        expr: switchyard_version_active < switchyard_version_supported
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The network runs version {{ $value }}, whose bugs only a newer one fixes. Upgrade all validators, and run `switchyard upgrade propose`."
+
       - alert: SwitchyardDiskLow
         expr: switchyard_disk_free_bytes / switchyard_disk_size_bytes < 0.1
         for: 5m

@@ -128,3 +128,17 @@ tests:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 80m
         exp_samples: []
+
+  - name: an upgraded validator, until the network activates its version
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_version_active', values: 4+0x99 5+0x20 }
+      - { series: 'switchyard_version_supported', values: 5+0x120 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardActivationDue", severity="warning"}', value: 1 }
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 110m
+        exp_samples: []

@@ -87,7 +87,9 @@ pub async fn require_open(
         motions: newest.motions,
         pending_switch: newest.pending_switch.as_ref(),
     };
-    if let Some((outcome, reason)) = motion.flaw(&present) {
+    // Before version 5 the ledger would carry it, and so would a validator of release 0.9.0 take it.
+    let hazard = || Some((Outcome::UnsuitableProtocol, motion.hazard(epoch)?));
+    if let Some((outcome, reason)) = motion.flaw(&present).or_else(hazard) {
         return Err(Failure::refused(outcome.name(), reason));
     }
     if motion.application().is_some() && motion.member != epochs.next_member() {

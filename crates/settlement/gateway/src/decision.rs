@@ -31,7 +31,7 @@ fn is_within_limits(Approved { motion, approvals }: &Approved<Decision>, later: 
     let Decision { validators, starts, undone, .. } = motion;
     let members = [
         validators.len(),
-        starts.len(),
+        starts.len().div_ceil(2),
         undone.newcomers.len(),
         undone.validator_keys.len(),
         undone.operator_keys.len(),

@@ -89,7 +89,7 @@ impl State {
         }
     }
 
-    fn has_raised_fence(&self, key: &PublicKey) -> bool {
+    pub fn has_raised_fence(&self, key: &PublicKey) -> bool {
         let keys = &self.accounts.keys;
         keys.find(key).is_some_and(|number| keys.get(number).fence > 0)
     }

@@ -19,6 +19,7 @@ mod entries;
 mod genesis;
 mod governance;
 mod hashing;
+mod hazards;
 mod holds;
 mod import;
 mod index;

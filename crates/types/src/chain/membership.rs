@@ -136,6 +136,15 @@ impl MembershipMotion {
         }
     }
 
+    /// Why it is unsafe in this `epoch`, whatever its version. A majority of an earlier set of members could go on beside the
+    /// present one, and liars could join it after the pilot.
+    pub fn hazard(&self, epoch: &EpochConfig) -> Option<&'static str> {
+        let changes_seats = self.application().is_some() || epoch.committee().has(self.member);
+        (changes_seats && epoch.model == FaultModel::Crash).then_some(
+            "the members cannot change under `raft`. Switch to a Byzantine protocol first, or hand a seat over by replacing its operator key",
+        )
+    }
+
     /// The outcome with which the ledger refuses the motion, however many approve it, and the reason.
     pub fn flaw(&self, present: &Membership) -> Option<(Outcome, &'static str)> {
         if self.number != present.motions {
@@ -147,16 +156,10 @@ impl MembershipMotion {
                 "the members cannot change while a switch to a Byzantine protocol is pending",
             ));
         }
-        // A majority of an earlier set of members could go on beside the present one, and liars could join it after the pilot.
-        let changes_seats = self.application().is_some() || present.epoch.committee().has(self.member);
-        if changes_seats
-            && present.epoch.model == FaultModel::Crash
-            && present.epoch.version >= FormatVersion::V5
+        if let Some(hazard) =
+            self.hazard(present.epoch).filter(|_| present.epoch.version >= FormatVersion::V5)
         {
-            return Some((
-                Outcome::UnsuitableProtocol,
-                "the members cannot change under `raft`. Switch to a Byzantine protocol first, or hand a seat over by replacing its operator key",
-            ));
+            return Some((Outcome::UnsuitableProtocol, hazard));
         }
         match &self.change {
             MembershipChange::Admit(application) => present.bar_to_admitting(self.member, application),

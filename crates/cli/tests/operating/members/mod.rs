@@ -99,12 +99,7 @@ fn under_load(net: &mut Net, changes: impl FnOnce(&mut Net)) {
 
 /// Under each of two protocols, a newcomer takes the place and the accounts of a founder.
 fn replace_two_founders(founders: u16, first: &str, second: &str) -> Net {
-    // No later version lets the members change under `raft`.
-    let version = if second == "raft" { FormatVersion::V4 } else { FormatVersion::NEWEST };
-    let mut net = Net::write(&Spec {
-        version,
-        ..Spec::local(founders.into(), 100, first, FaultModel::Byzantine).unwrap()
-    });
+    let mut net = Net::write(&Spec::local(founders.into(), 100, first, FaultModel::Byzantine).unwrap());
     net.start_all();
     under_load(&mut net, |net| {
         for leaver in 0..2 {
@@ -131,8 +126,16 @@ fn replace_two_founders(founders: u16, first: &str, second: &str) -> Net {
 }
 
 #[test]
-fn a_running_client_outlasts_all_the_founders_under_hotstuff_and_raft() {
-    let Net { mut processes, folder } = replace_two_founders(2, "hotstuff", "raft");
+fn the_members_do_not_change_under_raft_in_version_4() {
+    let spec = Spec::local(3, 100, "raft", FaultModel::Crash).unwrap();
+    let mut net = Net::write(&Spec { version: FormatVersion::V4, ..spec });
+    net.start_all();
+    net.folder.run("member now --retire 2").fails(1, "cannot change under `raft`");
+}
+
+#[test]
+fn a_running_client_outlasts_all_the_founders_under_hotstuff_and_pbft() {
+    let Net { mut processes, folder } = replace_two_founders(2, "hotstuff", "pbft");
     folder.run("transfer --from 0 --to 1 --amount 1 --receipt paid.json").done();
     folder.run("checkpoint --out pinned.json").done();
     folder.run("verify --genesis genesis.json --checkpoint pinned.json paid.json").done();

@@ -187,7 +187,7 @@ fn ask_between_two_rekeys(
     signal(&adapter.process, Signal::STOP);
     let back = net.folder.run(&format!("account rekey 8 --member 0 --public-key {old}"));
     match version {
-        V4 => drop(back.done()),
+        V4 => drop(back.fails(4, "activate version 5 first")),
         _ => assert_eq!((back.exit, &back.json["status"]), (1, &"weak_key".into()), "{back:?}"),
     }
     let patience = std::time::Duration::from_secs(3);
@@ -228,13 +228,9 @@ fn a_key_that_comes_back_pays_no_request_that_a_standby_has_paid() {
     assert_eq!(repeat_between_two_rekeys(V5, "listed", "standby"), (200, 1));
 }
 
-/// A known issue: only version 5 keeps a key that returns from reviving its submissions.
 #[test]
-#[should_panic(expected = "the request has paid twice")]
 fn a_key_that_comes_back_in_version_4_pays_no_request_that_a_standby_has_paid() {
-    // The first signing lasts for a minute, which a crowded machine can use up.
-    let pays_once = |_| repeat_between_two_rekeys(V4, "listed", "standby").1 == 1;
-    assert!((0..3).all(pays_once), "the request has paid twice");
+    assert_eq!(repeat_between_two_rekeys(V4, "listed", "standby"), (200, 1));
 }
 
 /// The adapter then knows no more than a standby.

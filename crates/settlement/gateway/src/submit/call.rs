@@ -219,6 +219,8 @@ impl<'a> Entrance<'a> {
             finalities: self.caller.finalities.clone(),
             replies: self.replies.clone(),
             was_ordered: false,
+            waiting_since: None,
+            has_needs_met: false,
         })
     }
 }

@@ -28,6 +28,14 @@ pub struct Junk {
     allowance: Arc<Allowance>,
 }
 
+#[derive(Clone, Copy)]
+enum Verdict {
+    /// A block would leave it out.
+    Fate(Fate),
+    /// A block would include it, and [should not](Ledger::hazard).
+    Hazard(&'static str),
+}
+
 impl Junk {
     /// The future runs on the gateway's thread.
     pub fn new(context: Arc<Context>, retries: Retries) -> (Self, impl Future<Output = ()>) {
@@ -51,7 +59,7 @@ async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedRec
         let fates = match context.fresh_height().await {
             Ok(fresh) => {
                 let all = move |context: &Context| {
-                    submissions.iter().map(|one| fate(context, one, fresh)).collect()
+                    submissions.iter().map(|one| verdict(context, one, fresh)).collect()
                 };
                 context.read::<Vec<_>>(Source::Disk, all).await
             }
@@ -59,7 +67,13 @@ async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedRec
         };
         for (place, (ticket, _held)) in suspects.drain(..).enumerate() {
             match fates.as_ref().map(|fates| fates[place]) {
-                Ok(Some((fate, height))) => answer_excluded(&context, &retries, ticket, fate, height),
+                Ok(Some((Verdict::Fate(fate), height))) => {
+                    answer_excluded(&context, &retries, ticket, fate, height)
+                }
+                // Clients know that this cause may pass. It does with the activation, or at a validator of release 0.9.0.
+                Ok(Some((Verdict::Hazard(detail), height))) => {
+                    ticket.refuse(Refusal::new(Cause::Unauthorised, height.0, detail))
+                }
                 Ok(None) => {
                     for unplaced in context.admission_queue.push(Instant::now(), ticket.stream, vec![ticket])
                     {
@@ -72,27 +86,33 @@ async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedRec
     }
 }
 
-/// Its fate and the certified height, if it is still junk at `fresh`. A retry learns of its first inclusion even
+/// The verdict and the certified height, if it is still junk at `fresh`. A retry learns of its first inclusion even
 /// if it has since become late or lost its authority.
-fn fate(
+fn verdict(
     context: &Context,
     submission: &Arc<Submission>,
     fresh: Height,
-) -> Result<Option<(Fate, Height)>, Refusal> {
+) -> Result<Option<(Verdict, Height)>, Refusal> {
     let (suspect, content) = (submission.clone(), &submission.content);
-    let (height, fate, by_id, is_too_soon) = context.sources.reader.with_ledger(move |ledger| {
+    let (height, fate, hazard, by_id, is_too_soon) = context.sources.reader.with_ledger(move |ledger| {
         let (height, content) = (ledger.certified().height, &suspect.content);
         let ledger = ledger.live().map_err(|_| behind(height))?;
         let by_id = ledger.find_id(content.scope(), &content.id).map(|first| Fate::Duplicate { first });
         let is_too_soon =
             content.terms.after.is_some_and(|after| ledger.find_id(after.scope, &after.id).is_none());
-        Ok::<_, Refusal>((height, ledger.junk_fate(&suspect), by_id, is_too_soon))
+        Ok::<_, Refusal>((
+            height,
+            ledger.junk_fate(&suspect),
+            ledger.hazard(&content.action),
+            by_id,
+            is_too_soon,
+        ))
     })?;
     if height < fresh {
         return Err(behind(height));
     }
     if fate == Some(Fate::OtherGeneration) && !is_generation_over(context, content, height) {
-        return Ok(fate.zip(Some(height)));
+        return Ok(fate.map(Verdict::Fate).zip(Some(height)));
     }
     let by_name = fate_by_name(&context.names(height)?, content);
     let by_name = by_name.map_err(|error| context.refusal(Cause::OutcomeUnknown, error.to_string()))?;
@@ -102,13 +122,21 @@ fn fate(
         _ => fate.or(by_name.filter(|fate| *fate != Fate::OutOfOrder)),
     };
     let rerun = by_name.filter(|fate| matches!(fate, Fate::Duplicate { .. }));
-    Ok(rerun.or(by_id).or(fate).zip(Some(height)))
+    Ok(rerun.or(by_id).or(fate).map(Verdict::Fate).or(hazard.map(Verdict::Hazard)).zip(Some(height)))
 }
 
 /// Whether each looks like junk. Only before the import of old names does this wait for the disk.
 pub(super) fn are_suspect(context: &Context, submissions: &[Submission]) -> Vec<bool> {
-    let ask = |ledger: &Ledger| (ledger.junk_fates(submissions), ledger.import().is_some());
-    let Ok((fates, may_lack_names)) = context.sources.reader.ledger().read().live().map(ask) else {
+    let ask = |ledger: &Ledger| {
+        let is_junk = |(submission, fate): (&Submission, Option<Fate>)| {
+            fate.is_some() || ledger.hazard(&submission.content.action).is_some()
+        };
+        (
+            Vec::from_iter(submissions.iter().zip(ledger.junk_fates(submissions)).map(is_junk)),
+            ledger.import().is_some(),
+        )
+    };
+    let Ok((are_junk, may_lack_names)) = context.sources.reader.ledger().read().live().map(ask) else {
         return vec![true; submissions.len()];
     };
     let has_unknown_history = |content: &Content| {
@@ -117,8 +145,8 @@ pub(super) fn are_suspect(context: &Context, submissions: &[Submission]) -> Vec<
                 && fate_by_name(&names, content) == Ok(Some(Fate::HistoryUnknown))
         })
     };
-    let is_suspect = |(Submission { content, .. }, fate): (&Submission, Option<Fate>)| {
-        fate.is_some() || may_lack_names && content.name.is_some() && has_unknown_history(content)
+    let is_suspect = |(Submission { content, .. }, is_junk): (&Submission, bool)| {
+        is_junk || may_lack_names && content.name.is_some() && has_unknown_history(content)
     };
-    submissions.iter().zip(fates).map(is_suspect).collect()
+    submissions.iter().zip(are_junk).map(is_suspect).collect()
 }

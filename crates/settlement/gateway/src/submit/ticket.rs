@@ -1,6 +1,7 @@
 //! A submission that is owed an answer.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use switchyard_api::{Cause, Refusal, Shortener};
@@ -23,6 +24,10 @@ pub struct Ticket {
     pub replies: UnboundedSender<Reply>,
     /// Other validators have seen it, so it may yet be included whatever this one does.
     pub was_ordered: bool,
+    /// When it first had to [wait](super::Waiting) for something. Its deadline counts from then.
+    pub waiting_since: Option<Instant>,
+    /// All that it names as coming before it has been committed.
+    pub has_needs_met: bool,
 }
 
 pub struct Reply {

@@ -33,7 +33,8 @@ struct Waiter {
     needs: HashSet<Fact>,
     /// What its own inclusion will bring about.
     gives: Vec<Fact>,
-    since: Instant,
+    /// Its ticket may have waited before.
+    arrived_at: Instant,
     _held: Charge,
 }
 
@@ -67,13 +68,18 @@ impl Waiting {
         }
     }
 
-    pub(super) fn push(&self, context: &Context, ticket: Ticket) {
-        let (needs, gives) = facts_of(&ticket.decode().content);
+    pub(super) fn push(&self, context: &Context, mut ticket: Ticket) {
+        let ((mut needs, gives), arrived_at) = (facts_of(&ticket.decode().content), Instant::now());
+        ticket.waiting_since.get_or_insert(arrived_at);
+        // It lacks something that no fact stands for, such as a first try or a claim. So nothing sends it back again.
+        if ticket.has_needs_met {
+            needs.clear();
+        }
         // A review copies each fact into tables of its own.
         let facts_bytes = 4 * (needs.len() + gives.len()) * size_of::<Fact>();
         match self.allowance.take(ticket.submission.len() + ANSWER_OVERHEAD_BYTES + facts_bytes) {
             Some(_held) => {
-                self.arrivals.lock().push(Waiter { ticket, needs, gives, since: Instant::now(), _held });
+                self.arrivals.lock().push(Waiter { ticket, needs, gives, arrived_at, _held });
                 self.arrived.notify_one();
             }
             None => ticket.refuse(context.refusal(Cause::OutOfOrder, OUT_OF_ORDER)),
@@ -115,7 +121,8 @@ impl Waiting {
 impl Waiter {
     /// What it needs may be in an older batch of this validator's, however long that one takes.
     fn is_overdue(&self, oldest_batch: Option<Instant>) -> bool {
-        self.since.elapsed() > ORDER_WAIT_MIN && oldest_batch.is_none_or(|made| made > self.since)
+        self.ticket.waiting_since.is_some_and(|since| since.elapsed() > ORDER_WAIT_MIN)
+            && oldest_batch.is_none_or(|made| made > self.arrived_at)
     }
 }
 
@@ -147,12 +154,14 @@ fn take_ready(waiters: &mut Vec<Waiter>, mut true_facts: VecDeque<Fact>) -> Vec<
         waiter.needs.iter().for_each(|need| places.entry(need.clone()).or_default().push(place));
     }
     let (mut slots, mut ready) = (Vec::from_iter(waiters.drain(..).map(Some)), Vec::new());
+    let mut are_committed = std::iter::repeat_n((), true_facts.len());
     while let Some(fact) = true_facts.pop_front() {
+        let has_needs_met = are_committed.next().is_some();
         for place in places.remove(&fact).unwrap_or_default() {
             if let Some(waiter) = slots[place].take_if(|its| its.needs.remove(&fact) && its.needs.is_empty())
             {
                 true_facts.extend(waiter.gives);
-                ready.push(waiter.ticket);
+                ready.push(Ticket { has_needs_met, ..waiter.ticket });
             }
         }
     }

@@ -6,6 +6,7 @@ mod crowds;
 mod epochs;
 mod freshness;
 mod guards;
+mod hazards;
 mod names;
 mod order;
 mod outcomes;

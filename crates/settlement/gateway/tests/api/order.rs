@@ -109,3 +109,20 @@ async fn a_payment_is_not_judged_before_the_order_that_opens_its_account() {
     validator.commit(vec![vec![first]]).await;
     assert_in_order(&validator.run(stream.answers(2)).await);
 }
+
+#[tokio::test]
+async fn a_retry_without_a_first_try_is_not_ordered_again_and_again_because_what_it_comes_after_is_final() {
+    let mut validator = Validator::new();
+    let first = validator.chain.pay(1, 2, 1);
+    validator.submit(&first).await.unwrap();
+    let retry = validator.chain.pay_all(name("invoice+refused"), vec![transfer(1, 2, 1)]);
+    let retry = after(&validator.chain, &first, &retry);
+    let follower = validator.chain.pay(4, 2, 1);
+    let (follower, mut stream) = (after(&validator.chain, &retry, &follower), validator.stream().await);
+
+    stream.send(&[retry, follower]);
+
+    assert_eq!(validator.run(stream.answers(2)).await, [Err(Cause::OutOfOrder), Err(Cause::OutOfOrder)]);
+    // Each is ordered at most twice.
+    assert!(validator.chain.tip().height <= Height(5), "{}", validator.chain.tip().height);
+}
