@@ -187,7 +187,7 @@ fn ask_between_two_rekeys(
     signal(&adapter.process, Signal::STOP);
     let back = net.folder.run(&format!("account rekey 8 --member 0 --public-key {old}"));
     match version {
-        V4 => drop(back.fails(4, "activate version 5 first")),
+        V4 => back.fails(4, "activate version 5 first"),
         _ => assert_eq!((back.exit, &back.json["status"]), (1, &"weak_key".into()), "{back:?}"),
     }
     let patience = std::time::Duration::from_secs(3);
