@@ -16,7 +16,7 @@ from iso_bank import FLAGS, A, B, IsoBank, later, listing, pacs009, uetr
 from net import BINARY, Net, need
 from vault import await_archived, observer, stop
 
-LAST, THIS = os.path.join(os.environ["OLD"], "switchyard-080"), BINARY
+LAST, THIS = os.path.join(os.environ["OLD"], "switchyard-090"), BINARY
 DIRECTORY = listing(A, 8001, EUR=40) + listing(B, 8002, EUR=41)
 PATIENCE = 90
 FILE_LINES = 1000
@@ -151,9 +151,9 @@ def main(founded):
             go_on(payers, f"the adapter of member {bank.member} runs {net.binary}")
         for audit in last.ask("audit"), last.ask("audit", "--archive", vault):
             need(audit["exit"] == 0, audit)
-        activated = this.ask("upgrade", "now", "--to", 5, "--timeout", PATIENCE)
+        activated = this.ask("upgrade", "now", "--to", 6, "--timeout", PATIENCE)
         need(activated["exit"] == 0, activated)
-        go_on(payers, "version 5 is active")
+        go_on(payers, "version 6 is active")
     finally:
         for payer in payers:
             payer.ended.set()

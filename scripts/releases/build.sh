@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Builds the command of an earlier release from this repository's history, as target/releases/switchyard-NAME.
 #
-#   scripts/releases/build.sh NAME...   such as 080 for release 0.8.0
+#   scripts/releases/build.sh NAME...   such as 090 for release 0.9.0
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-declare -A commits=([030]=cc39c45 [040]=028d9b0 [050]=2b81bc3 [060]=234868e [070]=eebf3fca [080]=87d85ec5)
+declare -A commits=([030]=cc39c45 [040]=028d9b0 [050]=2b81bc3 [060]=234868e [070]=eebf3fca [080]=87d85ec5 [090]=c05d11eb)
 folder=$PWD/target/releases
 
 for name; do

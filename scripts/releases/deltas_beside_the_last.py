@@ -1,6 +1,7 @@
 """A validator goes from the last release to this one, back, and forward again, with deltas on its disk.
 
-`switchyard stop` ends both releases. Each start must catch up without a rejoin, also after a kill.
+`switchyard stop` ends both releases. Each start must take up the other's deltas, and catch up without a rejoin, also
+after a kill.
 """
 
 import json
@@ -8,7 +9,7 @@ import os
 
 from net import BINARY, Net, need
 
-LAST, THIS = os.path.join(os.environ["OLD"], "switchyard-080"), BINARY
+LAST, THIS = os.path.join(os.environ["OLD"], "switchyard-090"), BINARY
 MOVER = 3
 # That is more than a stop saves, and less than a snapshot waits for.
 LINES = 15_000
@@ -39,18 +40,16 @@ def start(net, binary):
 with Net(4, port=7400, binary=LAST) as net:
     pay(net, "under-the-last")
     stop(net)
-    need(start(net, THIS) == 0, "the last release has left a delta")
+    need((first := start(net, THIS)) > 0, "the last release's delta was not used")
     pay(net, "under-this")
     stop(net)
-    need((first := start(net, THIS)) > 0, "a planned stop has saved nothing")
+    need((second := start(net, THIS)) > first, "a planned stop has saved nothing")
     pay(net, "before-a-kill")
     net.kill([MOVER])
-    need(start(net, LAST) == 0, "the last release has not replayed its log")
+    need((third := start(net, LAST)) >= second, "the last release has not used the delta of this one")
     pay(net, "back-under-the-last")
     stop(net)
-    need(start(net, THIS) == first, "the old delta was not used")
-    stop(net)
-    need(start(net, THIS) > first, "the blocks of the last release are in no delta")
+    need(start(net, THIS) > third, "the blocks of the last release are in no delta")
     audit = net.ask("audit")
     need(audit["exit"] == 0, audit)
     balances = [net.gained(50, "--validator", validator) for validator in (0, MOVER)]

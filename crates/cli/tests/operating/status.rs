@@ -26,7 +26,8 @@ fn a_stall_is_told_from_idleness_and_ends_when_a_validator_returns() {
 /// Each look comes after a transfer has settled, so nothing is waiting.
 #[test]
 fn a_network_that_has_just_settled_a_transfer_shows_its_rate_and_is_not_idle() {
-    let Net { folder, .. } = &Net::start(10);
+    // Each look pays one unit, and nothing bounds how many come before a validator's next sample.
+    let Net { folder, .. } = &Net::start(1_000_000);
     let status = folder.await_status(|status| {
         let has_rate = status["transfers_per_second"].as_u64() > Some(0);
         folder.run("transfer --from 0 --to 1 --amount 1").done();
