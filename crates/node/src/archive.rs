@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use switchyard_archive::{Archive, ArchiveError, SnapshotChecker, Store};
 use switchyard_replica::{Disks, Point, Reader, Settings, StoreError};
-use switchyard_types::{Genesis, Height};
+use switchyard_types::{Genesis, Height, Timestamp};
 use tokio::sync::oneshot;
 
 use crate::monitor::Monitor;
@@ -121,6 +121,10 @@ impl Archivist {
             |archive: &&Archive| recovery.is_none_or(|own| archive.epochs().handoffs().has_passed(own));
         let (reached, is_unborn) =
             (archive.filter(is_canonical).map(Archive::end), history.tip().height.0 == 0);
+        self.reader.custody().lock().archived_until = match archive {
+            Some(archive) => is_canonical(&archive).then(|| archive.tip().time),
+            None => Some(Timestamp(0)),
+        };
         let mut state = self.monitor.archive.lock();
         for debt @ (end, since) in owed.take().into_iter().chain([now]) {
             if Some(end) > reached && !is_unborn {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use switchyard_store::{History, StoreError, Upkeep};
-use switchyard_types::{ImportStep, Time, ValidatorSet};
+use switchyard_types::{ImportStep, Time, Timestamp, ValidatorSet};
 
 use crate::archive::{Keeper, Repair};
 use crate::delta::DeltaWriter;
@@ -48,7 +48,8 @@ impl Chores {
             self.tenure.note(now, self.history.tip().height)?;
         }
         let wanted_since = self.catalog.custody.lock().wanted_since;
-        if self.mender.want_since(wanted_since) {
+        let wants_more = self.settings.awaits_archive && self.mender.keep_unarchived(self.archived_until());
+        if self.mender.want_since(wanted_since) || wants_more {
             self.anchorer.try_again();
         }
         if !self.mender.stands_still() {
@@ -63,6 +64,14 @@ impl Chores {
             (custody.complete_since, custody.past_mending) = (complete_since, self.mender.past_mending());
         }
         Ok(now + STEP_INTERVAL)
+    }
+
+    /// The archive is known to have the blocks up to this time. While it cannot be read, only the replica's own pruning shows
+    /// that, and a snapshot from a peer shows nothing.
+    fn archived_until(&self) -> Timestamp {
+        let seen = self.catalog.custody.lock().archived_until;
+        let oldest = self.catalog.listed.lock().first().copied();
+        seen.or(oldest.filter(|its| !its.downloaded).map(|its| its.time)).unwrap_or(Timestamp(0))
     }
 
     /// The chores of a ledger that has reached the end of the log.

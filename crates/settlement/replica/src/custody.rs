@@ -15,6 +15,8 @@ pub struct Custody {
     pub read_back: Height,
     /// The snapshot up to which it has pruned since its start.
     pub(crate) pruned: Height,
+    /// The time of the archive's last block, which is 0 if it has none. None until it has been seen on this replica's chain.
+    pub archived_until: Option<Timestamp>,
     /// An archiver wants the blocks since this time, however old they are.
     pub wanted_since: Option<Timestamp>,
     /// The wish for which it has fetched all that any peer holds.

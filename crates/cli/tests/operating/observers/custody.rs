@@ -58,6 +58,32 @@ fn what_was_read_back_before_the_archive_was_lost_lets_nothing_be_pruned() {
 }
 
 #[test]
+fn a_new_disk_fetches_the_blocks_that_the_archive_lacks_however_old_they_are() {
+    for is_readable in [true, false] {
+        let net = &mut pruning_net();
+        let mut archiver = Observer::start(&net.folder, "--dir archiver --archive vault");
+        await_archived(&mut archiver, &net.folder.run(PAY).done());
+        await_that("all prune", || is_pruned(&net.folder, &json!(1)));
+        drop(archiver);
+        let rent = net.folder.run(PAY).done()["height"].take();
+        // Blocks are kept for a second, so this makes the rent's old.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        pay_much(&net.folder, "later");
+        if !is_readable {
+            fs::rename(net.folder.path("vault"), net.folder.path("away")).unwrap();
+        }
+
+        net.processes.kill(ValidatorId(3));
+        fs::remove_dir_all(net.folder.path("validator-3/data")).unwrap();
+        restart_with(net, 3, &format!("prune_after_seconds = 1\narchive = {:?}", net.folder.path("vault")));
+        await_that("the new disk has the rent", || {
+            net.folder.run(&format!("block {rent} --validator 3")).exit == 0
+        });
+        await_that("it owes nothing", || net.metric(ValidatorId(3), "blocks_owed") == 0);
+    }
+}
+
+#[test]
 fn an_archiver_that_prunes_takes_all_that_any_source_holds() {
     let net = &mut pruning_net();
     ALL.iter().for_each(|validator| restart_with(net, *validator, "prune_after_seconds = 1"));

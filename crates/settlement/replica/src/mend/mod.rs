@@ -61,6 +61,8 @@ pub(crate) struct Mender {
     retain: Option<Duration>,
     /// It fetches the blocks since then all the same, since an archive lacks them.
     wanted_since: Option<Timestamp>,
+    /// A replica that prunes behind an archive keeps the blocks after this time, so it fetches them too.
+    archived_until: Option<Timestamp>,
     me: ValidatorId,
     /// It fills gaps from here on all the same, since accounts are to be read from here.
     floor: Option<Reach>,
@@ -147,6 +149,7 @@ impl Mender {
             epochs,
             retain: settings.retain,
             wanted_since: None,
+            archived_until: None,
             me: settings.me,
             floor: None,
             leads,
@@ -179,6 +182,20 @@ impl Mender {
             self.lacking.clear();
         }
         is_new
+    }
+
+    /// Returns whether it now wants older blocks than it has asked its peers for.
+    pub fn keep_unarchived(&mut self, archived_until: Timestamp) -> bool {
+        let before = self.since();
+        // A floor that was chosen while nothing was known of the archive may lie far below what it lacks.
+        if self.archived_until.replace(archived_until) == Some(Timestamp(0)) && self.since() > before {
+            self.floor = None;
+        }
+        let wants_more = self.since() < before;
+        if wants_more {
+            self.lacking.clear();
+        }
+        wants_more
     }
 
     pub fn stands_still(&self) -> bool {
@@ -270,7 +287,7 @@ impl Mender {
     fn since(&self) -> Timestamp {
         let kept = self.retain.map_or(u64::MAX, |retain| retain.as_micros().try_into().unwrap_or(u64::MAX));
         let since = Timestamp(self.history.tip().time.0.saturating_sub(kept));
-        self.wanted_since.map_or(since, |wanted| wanted.min(since))
+        self.wanted_since.into_iter().chain(self.archived_until).fold(since, Timestamp::min)
     }
 
     fn fetched_since(&self) -> Timestamp {
