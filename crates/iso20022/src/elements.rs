@@ -37,6 +37,8 @@ fn children_of(name: &str) -> Option<&'static str> {
         "OrgnlGrpInf" => "OrgnlMsgId OrgnlMsgNmId OrgnlCreDtTm RtrRsnInf",
         // The others name an account or a bank through which the money goes instead.
         "SttlmInf" => "SttlmMtd ClrSys",
+        // Its other children give the code of a clearing system, and this network has none.
+        "ClrSys" => "Prtry",
         "PmtTpInf" => "InstrPrty ClrChanl SvcLvl LclInstrm CtgyPurp",
         "SttlmTmReq" => "CLSTm TillTm FrTm RjctTm",
         "AddtlDtTm" => "AccptncDtTm PoolgAdjstmntDt XpryDtTm",
@@ -51,13 +53,16 @@ enum Stops {
 }
 
 /// Each has a path, and what a code that stops the payment means.
-const CODES: [(&str, Stops, &str); 10] = [
+const CODES: [(&str, Stops, &str); 12] = [
     ("SttlmInf/SttlmMtd", Stops::AllBut(&["CLRG"]), "the money goes another way than through this network"),
+    ("SttlmInf/ClrSys/Cd", Stops::AllBut(&[]), "the money goes through another system than this network"),
     ("PmtTpInf/ClrChanl", Stops::AllBut(&["RTGS", "RTNS", "MPNS"]), "no money goes between the banks"),
     ("PmtTpInf/SvcLvl/Cd", Stops::Only(&["BKTR"]), "no money goes between the banks"),
     ("PmtTpInf/SvcLvl/Cd", Stops::Only(&["WFSM"]), "it is an advice, whose cover brings the money"),
     ("PmtTpInf/LclInstrm/Prtry", Stops::Only(&["ADV"]), "it is an advice, whose cover brings the money"),
     ("PmtTpInf/CtgyPurp/Cd", Stops::Only(&["DVPM", "RVPM"]), "it only announces a trade"),
+    // The first version has the code itself there.
+    ("PmtTpInf/CtgyPurp", Stops::Only(&["DVPM", "RVPM"]), "it only announces a trade"),
     ("Authstn/Cd", Stops::AllBut(&["AUTH"]), "it still needs an approval"),
     (
         "GrpRtr",

@@ -7,6 +7,7 @@ pub mod acceptance;
 pub mod copy;
 pub mod date;
 mod elements;
+mod envelope;
 pub mod fault;
 pub mod frame;
 pub mod mention;

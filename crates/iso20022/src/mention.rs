@@ -1,4 +1,4 @@
-//! What a pacs.028 or a pacs.002 says of an earlier payment.
+//! What a pacs.028, a pacs.002 or a pacs.004 says of an earlier payment.
 
 use std::collections::HashMap;
 
@@ -93,10 +93,10 @@ impl Group {
 }
 
 fn reason_in(parent: Element) -> Result<Option<String>> {
-    let read = |first: Element| match id(first, "Rsn/Cd")? {
-        // The chain has room for a proprietary code only if that has the form of ISO's.
-        code if code.is_empty() => Ok(id(first, "Rsn/Prtry").ok().filter(|its| is_code(its)).unwrap_or(code)),
-        code => Ok(code),
+    let read = |first: Element| {
+        // The chain has room for a code only if that has the form of ISO's.
+        let codes = [id(first, "Rsn/Cd")?, id(first, "Rsn/Prtry").unwrap_or_default()];
+        Ok(codes.into_iter().find(|its| is_code(its)).unwrap_or_default())
     };
     parent.all("StsRsnInf").next().map(read).transpose()
 }
@@ -105,25 +105,41 @@ fn is_code(reason: &str) -> bool {
     reason.len() == 4 && reason.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
 }
 
-pub fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>> {
-    let (element, group) =
-        if are_answers { ("TxInfAndSts", "OrgnlGrpInfAndSts") } else { ("TxInf", "OrgnlGrpInf") };
-    let (header, groups) =
-        (root.at("GrpHdr")?, root.all(group).map(Group::read).collect::<Result<Vec<_>>>()?);
-    let by_id: HashMap<_, _> = groups.iter().map(|group| (&group.origin.id, group)).collect();
-    let (common, sender, receiver) =
-        (Group::common_to(&groups)?, Role::of(header, "InstgAgt"), Role::of(header, "InstdAgt"));
-    let read = |one: Element<'a>| {
+/// What a message says for all its transactions.
+pub struct Mentions {
+    by_id: HashMap<String, Group>,
+    common: Group,
+    sender: Role,
+    receiver: Role,
+}
+
+impl Mentions {
+    /// The children of `root` with the name `group` each stand for an original message.
+    pub fn read(root: Element, group: &str) -> Result<Self> {
+        let header = root.at("GrpHdr")?;
+        let groups = root.all(group).map(Group::read).collect::<Result<Vec<_>>>()?;
+        Ok(Self {
+            common: Group::common_to(&groups)?,
+            by_id: groups.into_iter().map(|group| (group.origin.id.clone(), group)).collect(),
+            sender: Role::of(header, "InstgAgt"),
+            receiver: Role::of(header, "InstdAgt"),
+        })
+    }
+
+    pub fn of(&self, one: Element) -> Result<Mention> {
         let own = Group::read(one.at("OrgnlGrpInf")?)?;
-        let group = by_id.get(&own.origin.id).filter(|_| !own.origin.id.is_empty()).map_or(&common, |it| it);
+        let group =
+            self.by_id.get(&own.origin.id).filter(|_| !own.origin.id.is_empty()).unwrap_or(&self.common);
         let named = if own.origin.name.is_empty() { group } else { &own };
         let identified = if own.origin.id.is_empty() { group } else { &own };
+        let ids = ids(one, "Orgnl")?;
+        ids.require_key("Orgnl")?;
         Ok(Mention {
             origin: Origin { id: identified.origin.id.clone(), name: named.origin.name.clone() },
             about: named.about,
-            ids: ids(one, "Orgnl")?,
-            sender: sender.bank(one, &[])?,
-            receiver: receiver.bank(one, &[])?,
+            ids,
+            sender: self.sender.bank(one, &[])?,
+            receiver: self.receiver.bank(one, &[])?,
             debtor_agent: agent(one, "OrgnlTxRef/DbtrAgt")?.filter(|name| !name.is_empty()),
             creditor_agent: agent(one, "OrgnlTxRef/CdtrAgt")?.filter(|name| !name.is_empty()),
             amount: one.text("OrgnlTxRef/IntrBkSttlmAmt")?.as_deref().map(Decimal::parse).transpose()?,
@@ -132,9 +148,14 @@ pub fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>
             reason: reason_in(one)?.or(group.reason.clone()).unwrap_or_default(),
             terms: Ok(Terms::default()),
         })
-    };
-    let elements = transactions(root, element)?;
-    let mut all = elements.iter().copied().map(read).collect::<Result<Vec<_>>>()?;
+    }
+}
+
+pub fn mentions(root: Element, are_answers: bool) -> Result<Vec<Mention>> {
+    let (element, group) =
+        if are_answers { ("TxInfAndSts", "OrgnlGrpInfAndSts") } else { ("TxInf", "OrgnlGrpInf") };
+    let (shared, elements) = (Mentions::read(root, group)?, transactions(root, element)?);
+    let mut all = elements.iter().map(|one| shared.of(*one)).collect::<Result<Vec<_>>>()?;
     if are_answers {
         acceptance::judge(root, &elements, &mut all);
     }

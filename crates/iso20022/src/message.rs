@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use roxmltree::Node;
 use switchyard_types::limits::REFERENCE_BYTES_MAX;
 
 use crate::copy::{ESCAPE_BYTES_MAX, Part, essence};
 use crate::date::{SettlementDate, zone_of};
+use crate::envelope::Root;
 use crate::fault::{Kind, Result, require};
 use crate::frame::{Frame, TOTALS};
-use crate::mention::{Mention, mentions};
+use crate::mention::{Mention, Mentions, mentions};
 use crate::money::Decimal;
 use crate::notice::{Notice, Sort};
 use crate::summary::Summary;
@@ -60,6 +60,13 @@ pub struct Ids {
 }
 
 impl Ids {
+    /// Requires an id by which a repeat can be recognised. Its element's name begins with `prefix`.
+    pub fn require_key(&self, prefix: &str) -> Result<()> {
+        let has_one = self.uetr.is_some() || !self.transaction.is_empty();
+        require!(has_one, Incomplete, "give {prefix}UETR or {prefix}TxId");
+        Ok(())
+    }
+
     /// Whether a longer `EndToEndId` gives this `reference`. The id has up to 35 characters, and the reference as many bytes.
     pub fn may_be_cut(reference: &str) -> bool {
         reference.chars().count() < REFERENCE_BYTES_MAX
@@ -109,45 +116,26 @@ impl Instruction {
 pub fn decode(bytes: &[u8], rules: Rules, origin: &mut Origin) -> Result<Message> {
     let text = xml::to_text(bytes)?;
     let document = xml::parse(&text, rules)?;
-    // Earlier releases knew no notices, and paid a payment beside one.
-    let sort_of = |node: Node| Sort::of(node.tag_name().name()).filter(|_| rules == Rules::Present);
-    let mut roots = document
-        .descendants()
-        .filter_map(|node| Some((node, family_of(node).or_else(|| Some(sort_of(node)?.family))?)));
-    let unknown = || {
-        Kind::Malformed.because(
-            "the message is none of pacs.008, pacs.009, pacs.004, pacs.028, pacs.002, camt.056 and camt.029",
-        )
-    };
-    let (node, family) = roots.next().ok_or_else(unknown)?;
+    let found = Root::find(&document, rules)?;
+    let Root { node, family } = found;
+    if !found.is_payment() {
+        found.require_sole()?;
+    }
     let name = xml::namespace_of(node)
         .rsplit(':')
         .next()
         .filter(|name| name.starts_with(family) && name.len() <= ID_CHARACTERS_MAX);
     let root = Element(Some(node));
     *origin = Origin { id: id(root, "GrpHdr/MsgId")?, name: name.unwrap_or(family).into() };
-    if let Some(sort) = sort_of(node) {
-        require!(roots.next().is_none(), Malformed, "send one Document at a time");
+    if let Some(sort) = Sort::of(node.tag_name().name()) {
         return sort.read(root, &text, origin).map(|notice| Message::Notice(notice.into()));
     }
     require!(!origin.id.is_empty(), Incomplete, "GrpHdr/MsgId is missing");
-    require!(roots.next().is_none(), Malformed, "send one Document at a time");
     match family {
         "pacs.028" => mentions(root, false).map(Message::Enquiries),
         "pacs.002" => mentions(root, true).map(Message::Answers),
-        _ => payments(node, family, &origin.id, rules).map(Message::Payments),
+        _ => payments(&found, &origin.id, rules).map(Message::Payments),
     }
-}
-
-fn family_of(node: Node) -> Option<&'static str> {
-    Some(match node.tag_name().name() {
-        "FIToFICstmrCdtTrf" | "pacs.008.001.01" => "pacs.008",
-        "FICdtTrf" | "FinInstnCdtTrf" | "pacs.009.001.01" => "pacs.009",
-        "PmtRtr" | "pacs.004.001.01" => "pacs.004",
-        "FIToFIPmtStsReq" => "pacs.028",
-        "FIToFIPmtStsRpt" | "pacs.002.001.01" | "pacs.002.001.02" => "pacs.002",
-        _ => return None,
-    })
 }
 
 pub fn transactions<'a>(root: Element<'a>, name: &str) -> Result<Vec<Element<'a>>> {
@@ -161,12 +149,8 @@ pub fn transactions<'a>(root: Element<'a>, name: &str) -> Result<Vec<Element<'a>
     Ok(all)
 }
 
-fn payments<'a>(
-    node: Node<'a, 'a>,
-    family: &str,
-    message_id: &str,
-    rules: Rules,
-) -> Result<Vec<Instruction>> {
+fn payments<'a>(found: &Root<'a>, message_id: &str, rules: Rules) -> Result<Vec<Instruction>> {
+    let Root { node, family } = *found;
     let (root, is_return) = (Element(Some(node)), family == "pacs.004");
     let header = root.at("GrpHdr")?;
     // The banks that instruct and are instructed settle. Where a message leaves them out, they are the nearest in its chain.
@@ -185,12 +169,9 @@ fn payments<'a>(
     let zone = zone_of(&creation);
     let created = creation.get(..10).and_then(|day| SettlementDate::parse(day, zone).ok());
     let (mut copied, terms_hash) = (0, blake3::hash(frame.terms.as_bytes()).into());
-    let heading = Heading::read(root);
+    let heading = found.require_sole().and_then(|()| Heading::read(root));
+    let originals = is_return.then(|| Mentions::read(root, "OrgnlGrpInf"));
     let read = |one: Element<'a>| {
-        let party = |role: &Role, others| {
-            role.bank(one, others)?
-                .ok_or_else(|| Kind::Incomplete.because(format!("{} is missing", role.name)))
-        };
         let whole = one.0.expect("it has been found");
         let contents = match rules {
             Rules::Present => Part::of(whole, xml::namespace_of(node))?,
@@ -212,8 +193,8 @@ fn payments<'a>(
                 ),
             },
             ids: ids(one, if is_return { "Orgnl" } else { "PmtId/" })?,
-            payer: party(&instructing, payers)?,
-            payee: party(&instructed, payees)?,
+            payer: instructing.bank(one, payers)?.unwrap_or_default(),
+            payee: instructed.bank(one, payees)?.unwrap_or_default(),
             currency: currency(one.at(amount)?, rules)?.unwrap_or_default().into(),
             end_agents: ["DbtrAgt", "CdtrAgt"]
                 .map(|path| agent(one, path).ok()?.filter(|name| !name.is_empty())),
@@ -221,7 +202,16 @@ fn payments<'a>(
             terms_hash,
             essence_hash: blake3::hash(essence.as_bytes()).into(),
         };
+        let terms = || {
+            summary.require_complete()?;
+            let mut terms = heading.as_ref().map_err(Clone::clone)?.of_payment(one, [payers, payees])?;
+            if let Some(originals) = &originals {
+                terms.original = Some(originals.as_ref().map_err(Clone::clone)?.of(one)?.into());
+            }
+            Ok(terms)
+        };
         Ok(Instruction {
+            terms: terms(),
             summary,
             amount: Decimal::parse(&one.required(amount)?)?,
             date: date?,
@@ -229,10 +219,6 @@ fn payments<'a>(
             essence,
             contents,
             frame: frame.clone(),
-            terms: heading
-                .as_ref()
-                .map_err(Clone::clone)
-                .and_then(|its| its.of_payment(one, [payers, payees])),
         })
     };
     let all = transactions(root, element)?.into_iter().map(read).collect::<Result<Vec<_>>>()?;
@@ -278,10 +264,7 @@ pub fn ids(one: Element, prefix: &str) -> Result<Ids> {
             .ok_or_else(|| Kind::Malformed.because("a UETR is a UUID of version 4"))
     };
     let uetr = one.text(&format!("{prefix}UETR"))?.map(parse).transpose()?;
-    let ids =
-        Ids { instruction: id("InstrId")?, end_to_end: id("EndToEndId")?, transaction: id("TxId")?, uetr };
-    require!(uetr.is_some() || !ids.transaction.is_empty(), Incomplete, "give {prefix}UETR or {prefix}TxId");
-    Ok(ids)
+    Ok(Ids { instruction: id("InstrId")?, end_to_end: id("EndToEndId")?, transaction: id("TxId")?, uetr })
 }
 
 /// An agent that the group header may name for all transactions.

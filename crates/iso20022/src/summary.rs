@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::{Digest, LineDetail, encode};
 
+use crate::fault::{Result, require};
 use crate::message::{Form, Ids, Instruction};
 use crate::tag::Tag;
 
@@ -33,6 +34,18 @@ impl Summary {
         let terms = ids.uetr.is_none().then_some(terms_hash);
         let covered = encode(&(form, ids, payer, payee, currency, end_agents, terms, essence_hash));
         Digest(blake3::keyed_hash(&blake3::derive_key("switchyard adapter 2 digest", salt), &covered).into())
+    }
+
+    /// Requires both banks and a key. No release has paid a transaction without them.
+    pub fn require_complete(&self) -> Result<()> {
+        for (bank, role) in [(&self.payer, "InstgAgt"), (&self.payee, "InstdAgt")] {
+            require!(
+                !bank.is_empty(),
+                Incomplete,
+                "{role} is missing, or has neither a BIC nor a clearing id"
+            );
+        }
+        self.ids.require_key(if matches!(self.form, Form::Return(_)) { "Orgnl" } else { "PmtId/" })
     }
 
     /// Whether the two differ at most in their group headers.

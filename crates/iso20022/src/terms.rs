@@ -7,7 +7,7 @@ use crate::date::{SettlementDate, moments, zone_of};
 use crate::elements::{each_text, require_known_parts, require_payable};
 use crate::fault::{Kind, Result, require};
 use crate::frame::application_header;
-use crate::mention::About;
+use crate::mention::{About, Mention};
 use crate::message::{agent, clearing_id, currency, id};
 use crate::money::Decimal;
 use crate::xml::{Element, Rules};
@@ -23,12 +23,23 @@ pub struct Terms {
     not_before: Option<(Timestamp, &'static str)>,
     not_after: Option<(Timestamp, &'static str)>,
     is_test: bool,
+    /// What it calls the clearing system that is to settle it.
+    system: Option<String>,
     /// Its `AccptncDtTm`, if that can be read.
     pub accepted: Option<Timestamp>,
     /// All that the message calls its payer, and its payee.
     pub names: [Vec<String>; 2],
     /// What a return says that its original was for, and in which currency.
     pub original_amounts: Vec<(Decimal, Option<String>)>,
+    /// All else that a return says of its original.
+    pub original: Option<Box<Mention>>,
+}
+
+/// The network that is asked to pay.
+#[derive(Clone, Copy)]
+pub struct Network<'a> {
+    pub name: &'a str,
+    pub is_test: bool,
 }
 
 /// What the headers of a message say of all its transactions.
@@ -48,6 +59,7 @@ impl<'a> Heading<'a> {
         let creation = header.text("CreDtTm").ok().flatten().unwrap_or_default();
         let (zone, mut terms) = (zone_of(&creation), Terms::default());
         terms.is_test = envelope.text("BizSvc")?.is_some_and(|service| service.eq_ignore_ascii_case("TEST"));
+        terms.system = header.text("SttlmInf/ClrSys/Prtry")?;
         terms.begin_at("BizPrcgDt", envelope.text("BizPrcgDt")?, zone)?;
         terms.end_at("XpryDtTm", header.text("XpryDtTm")?, zone)?;
         terms.names = [names(header, ROLES[0])?, names(header, ROLES[1])?];
@@ -138,12 +150,21 @@ impl Terms {
         self.not_after.map(|(time, _)| time)
     }
 
-    pub fn require_met(&self, now: Timestamp, is_test_network: bool) -> Result<()> {
+    pub fn require_met(&self, now: Timestamp, network: Network) -> Result<()> {
         require!(
-            !self.is_test || is_test_network,
+            !self.is_test || network.is_test,
             Unsupported,
             "BizSvc is TEST, and this is no test network"
         );
+        if let Some(system) = &self.system {
+            let name = network.name;
+            let is_this = system.eq_ignore_ascii_case(name);
+            require!(
+                is_this,
+                Unsupported,
+                "SttlmInf/ClrSys/Prtry is {system:.35}, and this network is {name:.35}"
+            );
+        }
         if let Some((time, name)) = self.not_before {
             require!(time <= now, BadDate, "{name} is still to come, and the adapter pays at once");
         }

@@ -2,12 +2,13 @@ use switchyard_types::Timestamp;
 
 use crate::acceptance::{accepts, refuse_disputed};
 use crate::fault::Result;
-use crate::message::{Message, Origin, decode};
-use crate::terms::Terms;
+use crate::message::{Form, Message, Origin, decode};
+use crate::terms::{Network, Terms};
 use crate::xml::{DECLARATION, Rules};
 
 const PAYMENT: &str = include_str!("../../adapter/samples/pacs.008.xml");
 const RETURN: &str = include_str!("../../adapter/samples/pacs.004.xml");
+const RECALL: &str = include_str!("../../adapter/samples/camt.056.xml");
 const ANSWER: &str = include_str!("../../adapter/samples/pacs.002.xml");
 
 fn at(time: &str) -> Timestamp {
@@ -16,7 +17,8 @@ fn at(time: &str) -> Timestamp {
 
 /// The reason code, or `pays`, on the morning of the samples' day.
 fn verdict(terms: &Result<Terms>) -> &'static str {
-    let met = terms.clone().and_then(|terms| terms.require_met(at("2027-01-04T09:30:00Z"), false));
+    let network = Network { name: "Tidewater", is_test: false };
+    let met = terms.clone().and_then(|terms| terms.require_met(at("2027-01-04T09:30:00Z"), network));
     met.map_or_else(|problem| problem.kind.reason(), |()| "pays")
 }
 
@@ -60,7 +62,10 @@ fn only_a_clearing_pays() {
         }
     }
     for (words, expected) in [
-        ("ClrSys/Cd=TGT", "pays"),
+        ("ClrSys/Prtry=TIDEWATER", "pays"),
+        ("ClrSys/Prtry=RT1", "AG03"),
+        ("ClrSys/Cd=TGT", "AG03"),
+        ("ClrSys/ClrSysId=ABE", "AG03"),
         ("SttlmMtd=COVE", "AG03"),
         ("InstgRmbrsmntAgt/FinInstnId/BICFI=CCCCITMM", "AG03"),
         ("SttlmAcct/Id/IBAN=DE00", "AG03"),
@@ -79,6 +84,7 @@ fn a_code_stops_a_payment_in_the_header_as_in_the_transaction() {
         ("PmtTpInf/SvcLvl/Cd=SEPA PmtTpInf/SvcLvl/Cd=wfsm", "AG03"),
         ("PmtTpInf/LclInstrm/Prtry=ADV", "AG03"),
         ("PmtTpInf/CtgyPurp/Cd=RVPM", "AG03"),
+        ("PmtTpInf/CtgyPurp=DVPM", "AG03"),
         ("PmtTpInf/OnlyIf=sunny", "AG03"),
         ("IntrBkSttlmDate=2030-01-01", "AG03"),
         ("XpryDtTm=2027-01-04T09:29:59Z", "TM01"),
@@ -209,4 +215,67 @@ fn an_answer_accepts_only_if_all_of_it_agrees() {
     let beside = |other: String| verdicts(&ANSWER.replace(one, &(one.to_string() + &other)));
     assert_eq!(beside(one.replace("ACCP", "RJCT")), ["FF01", "no"]);
     assert_eq!(beside(one.replace("ACCP", "RJCT").replace("-9a10-", "-9a11-")), ["pays", "no"]);
+}
+
+#[test]
+fn a_payment_pays_in_any_envelope_and_not_as_a_quotation() {
+    let iso = |name| format!("xmlns='urn:iso:std:iso:20022:tech:xsd:{name}'");
+    let (claim, file) = (iso("camt.027.001.07"), iso("head.002.001.01"));
+    for (wrapping, expected) in [
+        ("<Envelope><Body>@</Body></Envelope>".to_string(), "pays"),
+        ("<Document><AppHdr/>@</Document>".into(), "pays"),
+        (format!("<Xchg {file}><Pyld>@</Pyld></Xchg>"), "pays"),
+        (format!("<Document {claim}><ClmNonRct><SplmtryData>@</SplmtryData></ClmNonRct></Document>"), "AG03"),
+        (format!("<File><ClmNonRct {claim}><Undrlyg>@</Undrlyg></ClmNonRct></File>"), "AG03"),
+        ("<Document><ClmNonRct><Undrlyg>@</Undrlyg></ClmNonRct></Document>".into(), "AG03"),
+        ("<ClmNonRct><SplmtryData><Envlp>@</Envlp></SplmtryData></ClmNonRct>".into(), "AG03"),
+        (format!("<Envelope><Document {claim}><ClmNonRct/></Document>@</Envelope>"), "FF01"),
+    ] {
+        let wrap = |sample: &str| wrapping.replace('@', sample.strip_prefix(DECLARATION).unwrap());
+        for sample in [PAYMENT, RETURN] {
+            assert_eq!(verdicts(&wrap(sample)), [expected], "{wrapping}");
+        }
+        for sample in [ANSWER, RECALL] {
+            let read = decode(wrap(sample).as_bytes(), Rules::Present, &mut Origin::default());
+            assert_eq!(read.map_or_else(|fault| fault.kind.reason(), |_| "pays"), expected, "{wrapping}");
+        }
+    }
+}
+
+#[test]
+fn a_message_that_quotes_a_payment_is_read_as_what_it_is() {
+    let quotation = format!("<SplmtryData><Envlp>{}</Envlp></SplmtryData>", &PAYMENT[DECLARATION.len()..]);
+    let read = |sample: &str, end: &str, rules| {
+        let message = sample.replace(end, &(quotation.clone() + end));
+        decode(message.as_bytes(), rules, &mut Origin::default()).unwrap()
+    };
+    for rules in [Rules::Present, Rules::Earlier] {
+        assert!(matches!(read(RECALL, "</FIToFIPmtCxlReq>", rules), Message::Notice(_)));
+        let Message::Payments(all) = read(RETURN, "</TxInf>", rules) else { panic!("no payment") };
+        assert!(matches!(&all[..], [one] if matches!(one.form, Form::Return(_)) && one.terms.is_ok()));
+    }
+}
+
+#[test]
+fn a_transaction_without_a_bank_or_a_key_spoils_no_other() {
+    let one = &PAYMENT[PAYMENT.find("<CdtTrfTxInf>").unwrap()..PAYMENT.find("</FIToFI").unwrap()];
+    for odd in [
+        one.replace("<BICFI>BBBBFRPP</BICFI>", "<LEI>52990000000000000055</LEI>"),
+        one.replace("UETR>", "ClrSysRef>"),
+    ] {
+        let message = PAYMENT.replace(one, &[one, &odd].concat()).replace("Txs>1<", "Txs>2<");
+        assert_eq!(verdicts(&message), ["pays", "CH21"]);
+    }
+}
+
+#[test]
+fn a_rejection_counts_whatever_its_code() {
+    for (words, expected) in
+        [("Cd=AC04", "AC04"), ("Cd=650", ""), ("Prtry=X001", "X001"), ("Prtry=closed", "")]
+    {
+        let message =
+            adding(&ANSWER.replace("ACCP", "RJCT"), "</TxInfAndSts>", &format!("StsRsnInf/Rsn/{words}"));
+        let read = decode(message.as_bytes(), Rules::Present, &mut Origin::default());
+        assert!(matches!(read, Ok(Message::Answers(all)) if all[0].reason == expected), "{words}");
+    }
 }

@@ -74,7 +74,6 @@ fn a_faulty_message_gets_its_reason_code() {
         ),
         ("BBBBFRPP", &"B".repeat(60_000), "FF01"),
         ("-4f6e-", "-1f6e-", "FF01"),
-        ("UETR>", "Other>", "CH21"),
         ("INV-17", &"x".repeat(36), "FF01"),
         ("Flour Mill", &"x".repeat(70_000), "FF01"),
         ("FIToFICstmrCdtTrf", "CstmrCdtTrfInitn", "FF01"),

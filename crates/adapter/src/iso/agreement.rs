@@ -81,14 +81,19 @@ pub impl Mention {
     }
 
     /// Compares what can be compared with a line alone, apart from the agents.
-    fn fits(&self, line @ Line { transfer, detail }: &Line, identity: Identity) -> bool {
+    fn fits(&self, line: &Line, identity: Identity) -> bool {
+        identity.is_of(line) && self.fits_line(line)
+    }
+
+    /// The same, apart from the line's key too.
+    fn fits_line(&self, Line { transfer, detail }: &Line) -> bool {
         let is_kind = match self.about {
             About::Unnamed | About::Return => true,
             About::Instant => matches!(detail.operation, Operation::Hold { .. }),
             About::Transfer => detail.operation == Operation::Pay,
             About::Unclear => false,
         };
-        is_kind && identity.is_of(line) && may_be(self.ids.reference(), &transfer.reference)
+        is_kind && may_be(self.ids.reference(), &transfer.reference)
     }
 
     fn fits_money(&self, amount: u64, unit: Unit) -> bool {

@@ -34,9 +34,7 @@ impl Adapter {
         );
         self.await_records().await?;
         let (booked, unit) = self.answered_hold(caller, mention).await?;
-        if mention.ids.uetr.is_none() {
-            self.require_no_namesake(caller, mention, &booked).await?;
-        }
+        self.require_no_namesake(caller, mention, &booked, |other| other.placed_hold().is_some()).await?;
         let known = KnownHold::placed_by(&booked).expect("only holds are candidates");
         let (state, is_new) = self.answer(caller, &known, answer).await?;
         let is_repeat = !is_new && state == answer.end(known.hold.amount);
@@ -108,29 +106,5 @@ impl Adapter {
             true => another_payment(),
             false => mention.unknown(Kind::NotFound.because("no hold in your favour has this UETR")),
         })
-    }
-
-    /// An answer by `TxId` may mean a payment that has a UETR too, and that therefore has another tag. That may be between any
-    /// other accounts of the same banks.
-    async fn require_no_namesake(&self, caller: &Caller, mention: &Mention, booked: &Booked) -> Result<()> {
-        let (directory, transfer, mut others) = (&self.iso.directory(), &booked.line.transfer, Vec::new());
-        for payer in directory.accounts_beside(transfer.from) {
-            others.extend(self.iso.inbox.holds_with(payer, &mention.ids.transaction)?);
-        }
-        for other in others {
-            let evidence = self.evidence(other.booked).await?;
-            let its = &evidence.booked.line.transfer;
-            let fits = super::agreement::may_be(mention.ids.reference(), &its.reference)
-                && caller.lists(its.to)
-                && directory.accounts_beside(transfer.to).contains(&its.to)
-                && mention.fits_money(its.amount, self.unit_of(its).await?)
-                && mention.fits_message(directory, &evidence);
-            require!(
-                !fits,
-                Incomplete,
-                "a payment with a UETR has this TxId too, so give OrgnlMsgId or OrgnlUETR"
-            );
-        }
-        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use switchyard_client::now;
 use switchyard_iso20022::fault::Fault;
 use switchyard_iso20022::message::{Form, Instruction};
-use switchyard_iso20022::terms::Terms;
+use switchyard_iso20022::terms::{Network, Terms};
 use switchyard_types::{AccountId, Timestamp};
 
 use crate::books::booked::Booked;
@@ -16,7 +16,8 @@ use crate::tag::Tag;
 impl Adapter {
     pub(super) fn require_met<'a>(&self, terms: &'a Result<Terms, Fault>) -> Result<&'a Terms> {
         let terms = terms.as_ref().map_err(Clone::clone)?;
-        terms.require_met(now(), self.client.network().genesis.test.is_some())?;
+        let genesis = &self.client.network().genesis;
+        terms.require_met(now(), Network { name: &genesis.name, is_test: genesis.test.is_some() })?;
         Ok(terms)
     }
 
@@ -35,11 +36,12 @@ impl Adapter {
     /// Requires that the message asks for a payment now, and leaves no doubt between which banks.
     pub(super) fn require_payable(&self, instruction: &Instruction) -> Result<()> {
         let terms = self.require_met(&instruction.terms)?;
-        let account = |name: &str| self.iso.directory().account(name, &instruction.currency).ok();
+        let directory = self.iso.directory();
+        let listed = |name: &str| directory.bank(name).ok().map(|bank| &bank.bic);
         for (bank, names) in [&instruction.payer, &instruction.payee].into_iter().zip(&terms.names) {
             // A name that is not listed may be that of a clearing house, or another of the same bank.
             for other in names.iter().filter(|other| *other != bank) {
-                let agree = account(other).zip(account(bank)).is_none_or(|(a, b)| a == b);
+                let agree = listed(other).zip(listed(bank)).is_none_or(|(a, b)| a == b);
                 require!(agree, UnknownBank, "the message names both {bank} and {other} in one role");
             }
         }

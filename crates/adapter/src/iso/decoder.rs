@@ -50,8 +50,10 @@ impl Decoder {
     /// Decodes a message that one adapter has written for another.
     pub async fn instruction(&self, text: String) -> Result<Instruction> {
         match self.decode(text, Rules::Present).await.1? {
-            Message::Payments(mut all) if all.len() == 1 => Ok(all.remove(0)),
-            _ => Err(Kind::Malformed.because("a delivery has one payment")),
+            Message::Payments(mut all) if all.len() == 1 && all[0].require_complete().is_ok() => {
+                Ok(all.remove(0))
+            }
+            _ => Err(Kind::Malformed.because("a delivery has one payment, with its banks and its key")),
         }
     }
 

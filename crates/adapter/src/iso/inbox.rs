@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::canonical::Proved;
 use super::mirror::LIST_BYTES_AMPLE;
+use super::namesakes;
 use super::reminders::needs_inbox_message;
 use super::search::CANDIDATES_MAX;
 use crate::books::booked::Booked;
@@ -33,6 +34,7 @@ const TABLES: &str = "
     CREATE INDEX IF NOT EXISTS by_tag ON letters (tag);
     CREATE TABLE IF NOT EXISTS details (number INTEGER PRIMARY KEY, header TEXT, transaction_id BLOB);
     CREATE INDEX IF NOT EXISTS by_transaction_id ON details (transaction_id) WHERE transaction_id IS NOT NULL;
+    CREATE TABLE IF NOT EXISTS details_until (number INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS compared_accounts (accounts BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS compared (place BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS missing (number INTEGER PRIMARY KEY, payer INTEGER NOT NULL, line BLOB NOT NULL);
@@ -92,7 +94,7 @@ impl Queue {
 }
 
 pub enum Change {
-    /// With the `TxId` of a hold that also has a UETR.
+    /// With the `TxId` of a payment that also has a UETR.
     Add(Box<InboxMessage>, Option<String>),
     /// Another inbox's messages after the one with this number. They are added only if that is still the last here.
     Append(i64, Vec<Stored>),
@@ -127,7 +129,8 @@ impl Inbox {
                 transaction.execute_batch("DELETE FROM compared; DELETE FROM compared_accounts")?;
                 transaction.execute("INSERT INTO compared_accounts VALUES (?)", [&accounts])?;
             }
-            last_number(transaction)
+            let last = last_number(transaction)?;
+            namesakes::complete_index(transaction, last).map(|()| last)
         };
         let number = apart_from(database.write(prepare).map_err(database::damaged(&path))?);
         let (readers, mut store) = (database.readers(), Store { number, keeping, ages: Ages::new(keeping) });
@@ -184,8 +187,8 @@ impl Inbox {
         Ok(self.readers.query(sql, params![booked.line.detail.tag, encode(booked)], |row| row.get(0))?.pop())
     }
 
-    /// The newest holds from `payer` whose messages have a UETR beside this `TxId`.
-    pub fn holds_with(&self, payer: AccountId, transaction_id: &str) -> Result<Vec<Proved>> {
+    /// The newest payments from `payer` whose messages have a UETR beside this `TxId`.
+    pub fn with_transaction_id(&self, payer: AccountId, transaction_id: &str) -> Result<Vec<Proved>> {
         let sql = "SELECT line FROM details JOIN letters USING (number) WHERE transaction_id = ?
                    ORDER BY number DESC LIMIT ?";
         let values = params![encode(&(payer, transaction_id)), CANDIDATES_MAX as i64];
@@ -303,7 +306,10 @@ impl Store {
                 }
                 Change::Append(after, all) if last_number(transaction)? == *after => {
                     for Stored { number, inbox_message, transaction_id } in all {
-                        add(transaction, *number, inbox_message, transaction_id.as_deref())?;
+                        // An adapter of release 0.9.0 gives only that of a hold.
+                        let id =
+                            transaction_id.clone().or_else(|| namesakes::stored_id(&inbox_message.message));
+                        add(transaction, *number, inbox_message, id.as_deref())?;
                         (block_time, added) = (Some(inbox_message.proved.booked.time), added + 1);
                     }
                     self.number = apart_from(last_number(transaction)?);
@@ -436,6 +442,25 @@ mod tests {
             hold: None,
         };
         Proved { generation: GenerationMark([0; 8]), booked }
+    }
+
+    #[test]
+    fn a_transfer_that_release_0_9_0_has_stored_is_found_by_its_tx_id() {
+        let folder = tempfile::tempdir().unwrap();
+        let message = include_str!("../../samples/pacs.009.xml").replace("<UETR>", "<TxId>7</TxId><UETR>");
+        let mut stored = InboxMessage { proved: line(1), message, header: None };
+        stored.proved.booked.line.detail.tag = Some([1; 16]);
+        let mut database = database::open(&folder.path().join("inbox.db"), SETTINGS, TABLES).unwrap();
+        let upgrade_and_step_back = |transaction: &Transaction| {
+            add(transaction, 1, &stored, None)?;
+            namesakes::complete_index(transaction, 1)?;
+            stored.header = Some("<AppHdr/>".into());
+            add(transaction, 2, &stored, None)
+        };
+        database.write(upgrade_and_step_back).unwrap();
+        drop(database);
+        let inbox = Inbox::open(folder.path(), Duration::ZERO, &BTreeSet::new()).unwrap();
+        assert_eq!(inbox.with_transaction_id(AccountId(7), "7").unwrap().len(), 2);
     }
 
     #[test]

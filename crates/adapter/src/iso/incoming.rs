@@ -12,6 +12,7 @@ use switchyard_types::{Digest, Finality, Height, Transfer, Verified};
 use super::canonical::{Proved, generation_at};
 use super::inbox::{Change, InboxMessage};
 use super::keys::SummaryKeys;
+use super::namesakes::indexed_id;
 use super::outgoing::InstructionLine;
 use crate::books::booked::Booked;
 use crate::books::index::Index;
@@ -150,13 +151,9 @@ impl Adapter {
                 "another payment has this UETR"
             );
         }
-        let (header, ids) = (instruction.frame.application_header.clone(), &instruction.ids);
+        let header = instruction.frame.application_header.clone();
         let inbox_message = InboxMessage { proved: proved.clone(), message: instruction.alone(), header };
-        let has_both = booked.placed_hold().is_some() && ids.uetr.is_some() && !ids.transaction.is_empty();
-        self.iso
-            .inbox
-            .change(Change::Add(inbox_message.into(), has_both.then(|| ids.transaction.clone())))
-            .await
+        self.iso.inbox.change(Change::Add(inbox_message.into(), indexed_id(instruction))).await
     }
 
     /// An adapter that has just started knows of none, and so cannot tell which of its inbox messages are canonical.

@@ -16,6 +16,7 @@ mod incoming;
 mod interrupted;
 mod keys;
 mod mirror;
+mod namesakes;
 mod notices;
 mod old_peers;
 mod outbox;

@@ -164,7 +164,7 @@ impl Adapter {
         require!(!is_unheard, SignedOff, "{} is signed off, and takes no instant payments", payee.bic);
         let (identity, original) = match instruction.form {
             Form::Return(_) => {
-                self.original_of(instruction).await.map(|(identity, its)| (identity, Some(its)))?
+                self.original_of_new(instruction).await.map(|(identity, its)| (identity, Some(its)))?
             }
             _ => (instruction.new_identity(directory, is_version_5)?, None),
         };

@@ -1,16 +1,24 @@
 //! Finds the payment that a pacs.004 returns. Either bank may have got another account since.
 
+use switchyard_iso20022::mention::Mention;
+use switchyard_iso20022::message::Instruction;
 use switchyard_iso20022::summary::Summary;
 use switchyard_types::AccountId;
 
-use super::agreement::IdsAgreement;
+use super::agreement::{IdsAgreement, MentionAgreement};
 use super::keys::{Identity, SummaryKeys};
 use super::parties::{Evidence, Party};
+use super::search::another_payment;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
+use crate::caller::Caller;
 use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
+
+fn accounts_of(Booked { line, .. }: &Booked) -> [AccountId; 2] {
+    [line.transfer.from, line.transfer.to]
+}
 
 impl Adapter {
     /// The member's pacs.004 under `tag` whose messages show that they return no payment between either pair of `accounts`, and
@@ -36,8 +44,10 @@ impl Adapter {
             match message {
                 None => unknown.push(booked),
                 Some(its) if its.accounts(&self.iso.directory()).is_ok_and(|now| !is_elsewhere(now)) => {}
-                Some(its) => match self.original_of(&its).await {
-                    Ok((_, original)) => others.extend((!accounts.contains(&original)).then_some(booked)),
+                Some(its) => match self.original_of(&its, None).await {
+                    Ok((_, original)) => {
+                        others.extend((!accounts.contains(&accounts_of(&original))).then_some(booked))
+                    }
                     Err(_) => unknown.push(booked),
                 },
             }
@@ -46,7 +56,24 @@ impl Adapter {
     }
 
     /// The identity of a new return, which has the tag under which its original has come, and that original's two accounts.
-    pub(super) async fn original_of(&self, instruction: &Summary) -> Result<(Identity, [AccountId; 2])> {
+    /// Like an answer, the return must agree with its original in all that it names, and must fit no other payment.
+    pub(super) async fn original_of_new(
+        &self,
+        instruction: &Instruction,
+    ) -> Result<(Identity, [AccountId; 2])> {
+        let terms = instruction.terms.as_ref().map_err(Clone::clone)?;
+        let mention = terms.original.as_deref().expect("it is a return");
+        let (identity, original) = self.original_of(instruction, Some(mention)).await?;
+        self.require_no_namesake(&Caller::of_all_accounts(), mention, &original, |_| true).await?;
+        Ok((identity, accounts_of(&original)))
+    }
+
+    /// A return that has been paid counts against its original whatever its `mention` said, so it gives none.
+    async fn original_of(
+        &self,
+        instruction: &Summary,
+        mention: Option<&Mention>,
+    ) -> Result<(Identity, Booked)> {
         let (directory, Summary { ids, payer, payee, .. }) = (&self.iso.directory(), instruction);
         // The original's name for a branch may stand for another bank by now, which must not get the money.
         let gets_it = |from: Party| {
@@ -58,7 +85,7 @@ impl Adapter {
             |it: &Booked| it.is_payment() && it.outcome.is_success() && !it.line.detail.is_return;
         let is_likely = |it: &Booked| is_original(it) && are_banks(Party::of(&it.line.transfer));
         let is_possible = |it: &Booked| is_original(it) && it.has_message() && !is_likely(it);
-        let (mut is_doubtful, mut fitting) = (false, Vec::new());
+        let (mut is_doubtful, mut is_used, mut fitting) = (false, false, Vec::new());
         for identity in instruction.identities(directory) {
             let tag = identity.original.expect("it is a return");
             // Strangers' lines must not crowd out the likely ones.
@@ -79,8 +106,15 @@ impl Adapter {
                 if are_banks([from, to])
                     && (ids.uetr.is_some() || ids.fit(directory, payee, &evidence.booked.line, message))
                 {
+                    let agrees = |its: &Mention| {
+                        its.fits_line(&evidence.booked.line) && its.fits_message(directory, &evidence)
+                    };
+                    if !mention.is_none_or(agrees) {
+                        is_used = true;
+                        continue;
+                    }
                     // A branch and its head office may have used one `TxId` before they became one bank.
-                    let found = (identity, [from.account, to.account]);
+                    let found = (identity, evidence.booked.clone());
                     if ids.uetr.is_some() || message.is_some_and(|its| its.payer == *payee) {
                         return Ok(found);
                     }
@@ -92,16 +126,19 @@ impl Adapter {
                 is_doubtful |= from.present.is_none() && may_be(from, payee) && may_be(to, payer);
             }
         }
-        if let Some(&first) = fitting.first() {
+        if let Some(first) = fitting.first() {
             let is_clear = fitting.iter().all(|(identity, _)| *identity == first.0);
             require!(is_clear, Unknown, "several payments have these ids. Name the bank as its payment did");
-            return Ok(first);
+            return Ok(first.clone());
         }
         require!(
             !is_doubtful,
             Unknown,
             "a payment has come under these ids, but the adapter cannot tell from which bank"
         );
+        if is_used {
+            return Err(another_payment());
+        }
         Err(Kind::NotFound.because(match ids.uetr {
             Some(uetr) => format!("the adapter knows no settled payment {uetr} from {payee} to {payer}"),
             None => "no payment without a UETR has come with these ids. If it has one, give OrgnlUETR".into(),

@@ -1,11 +1,12 @@
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
-use switchyard_client::{Client, certificate_fingerprint};
+use switchyard_client::{Client, Proofs, certificate_fingerprint};
 use switchyard_motions::registry::find;
 use switchyard_types::{
-    ACCOUNTS_MAX, AccountId, BankNames, Institution, InstitutionId, InstitutionPost, Outcome, RegistryOrder,
-    Restriction, Target, ValidatorId, full_bic,
+    ACCOUNTS_MAX, AccountId, BankNames, Institution, InstitutionId, InstitutionPost, MemberOrder, Outcome,
+    RegistryOrder, Restriction, Target, ValidatorId, full_bic,
 };
 use switchyard_user_io::{Failure, Report, values};
 
@@ -67,7 +68,10 @@ enum Step {
     Post {
         /// A BIC of the bank, or its number
         institution: String,
-        /// Each replaces the settlement account in its currency, so give any former ones first
+        /// The accounts that it has given up, oldest first. One whose currency has no other is frozen, since others would pay it
+        #[arg(long, value_name = "ACCOUNTS", requires = "accounts", conflicts_with = "sign_to", value_delimiter = ',', value_parser = values::account)]
+        former_accounts: Vec<AccountId>,
+        /// Each replaces the settlement account in its currency
         #[arg(long, value_name = "ACCOUNTS", group = "parts", value_delimiter = ',', value_parser = values::account)]
         accounts: Vec<AccountId>,
         /// Where other banks reach its adapter. Only a test network takes http://, on loopback
@@ -136,14 +140,23 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let institution = institution_number(&options, &institution).await?;
             give_as_sponsor(institution, RegistryOrder::Adopt { institution, runs: accounts }, options).await
         }
-        Step::Post { institution, accounts, adapter, adapter_certificates, client_certificates, options } => {
+        Step::Post {
+            institution,
+            former_accounts,
+            accounts,
+            adapter,
+            adapter_certificates,
+            client_certificates,
+            options,
+        } => {
             let fingerprints =
                 |files: Vec<PathBuf>| files.iter().map(|its| certificate_fingerprint(its)).collect();
             let adapter_certificates = adapter_certificates.map(fingerprints).transpose()?;
             let client_certificates = client_certificates.map(fingerprints).transpose()?;
+            let accounts = [&former_accounts[..], &accounts].concat();
             let post = InstitutionPost { accounts, adapter, adapter_certificates, client_certificates };
             let institution = institution_number(&options, &institution).await?;
-            give_as_sponsor(institution, RegistryOrder::Post { institution, post }, options).await
+            post_record(institution, post, &former_accounts, options).await
         }
         Step::SignOff(signing) => sign(signing, true).await,
         Step::SignOn(signing) => sign(signing, false).await,
@@ -164,6 +177,41 @@ async fn enrol(member: ValidatorId, names: BankNames, options: OrderOptions) -> 
         }
     }
     give_as_overseer(RegistryOrder::Enrol { member, names }, options).await
+}
+
+/// A record cannot close a currency, so its last account in each stays the one that others pay. If that is a `former` one, it
+/// is frozen first.
+async fn post_record(
+    institution: InstitutionId,
+    post: InstitutionPost,
+    former: &[AccountId],
+    options: OrderOptions,
+) -> Result<Report, Failure> {
+    post.flaw().map_or(Ok(()), |flaw| Err(Failure::input("usage", flaw)))?;
+    let mut frozen = Vec::new();
+    if let Some(client) = options.online()?.filter(|_| !former.is_empty()) {
+        let mut last = BTreeMap::new();
+        for &id in &post.accounts {
+            let (_, account) = client.latest_account(id, Proofs::Checked).await?;
+            last.insert(account.currency, (id, account.frozen));
+        }
+        for (account, is_frozen) in last.into_values().filter(|(id, _)| former.contains(id)) {
+            if !is_frozen {
+                let freeze = MemberOrder::FreezeAccount { account, frozen: true };
+                let report = options.for_earlier_step().give(freeze, Some(account)).await?;
+                if report.field("status") != Outcome::Settled.name() {
+                    return Ok(report);
+                }
+            }
+            frozen.push(account);
+        }
+    }
+    let mut report = give_as_sponsor(institution, RegistryOrder::Post { institution, post }, options).await?;
+    for account in &frozen {
+        let text = format!("account {account} is frozen, since the bank has no other in its currency");
+        report = report.followed_by(Report::new(text, json!({ "frozen": frozen })));
+    }
+    Ok(report)
 }
 
 /// On a test network, the sponsor gives the order unless the options say who does.

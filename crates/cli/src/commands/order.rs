@@ -118,6 +118,11 @@ impl OrderOptions {
         Self { name: Some(name), operator, sign_to, valid_hours, net, approved_in, storing }
     }
 
+    /// For an order that must come before this one, and that does no harm if it is repeated.
+    pub fn for_earlier_step(&self) -> Self {
+        Self { name: None, ..Self::named(String::new(), self.operator.clone(), self.net.clone()) }
+    }
+
     pub fn storing(self, storing: Storing) -> Self {
         Self { storing, ..self }
     }

@@ -29,6 +29,9 @@ impl Directory {
     /// These banks of a file, and the `enrolled`. It keeps the connections of the `earlier` directory.
     pub fn with_records(&self, enrolled: &Enrolled, earlier: &Self) -> Self {
         let (mut listed, mut banks) = (Vec::from_iter(self.banks.iter().cloned().map(Some)), Vec::new());
+        // A name of an open record stands for that bank, whatever the file says.
+        let is_open = |id: &String| enrolled.registry.named(id).is_some_and(|(_, its)| its.is_open());
+        listed.iter_mut().flatten().for_each(|bank| bank.clearing_ids.retain(|id| !is_open(id)));
         let mut couriers = HashMap::new();
         for (_, record) in enrolled.registry.institutions().filter(|(_, its)| its.is_open()) {
             let mut places =
@@ -41,6 +44,10 @@ impl Directory {
                     "the record of {} on the chain {lack}, which directory.toml has. Its payments wait until they agree",
                     record.names.bics[0]
                 );
+                let unlisted = record.names.bics.iter().filter(|bic| !self.by_name.contains_key(*bic));
+                if let Some(bank) = &mut listed[places[0]] {
+                    bank.clearing_ids.extend(unlisted.chain(&record.names.clearing_ids).cloned());
+                }
                 for place in places {
                     listed[place].iter_mut().for_each(|bank| bank.dispute = Some(dispute.clone()));
                 }
@@ -92,12 +99,7 @@ fn bank_of(record: &Institution, entries: &[&Bank], units: &[Unit], courier: Opt
     let former_ids = entries.iter().flat_map(|bank| &bank.history.clearing_ids);
     Bank {
         bic: bics.last().expect("an open record has one").clone(),
-        clearing_ids: entries
-            .iter()
-            .flat_map(|bank| &bank.clearing_ids)
-            .chain(clearing_ids)
-            .cloned()
-            .collect(),
+        clearing_ids: clearing_ids.clone(),
         accounts: record.settlement_accounts().filter_map(code).collect(),
         history: History {
             bics: bics.clone(),
@@ -120,13 +122,17 @@ pub fn enrolment_orders(folder: &Path) -> Result<Vec<String>, FileError> {
         file.banks.iter().zip(histories).filter(|(its, _)| !its.accounts.is_empty())
     {
         let mut accounts = Vec::from_iter(accounts);
-        accounts.sort_by_key(|(_, until)| (until.is_none(), *until));
-        let accounts = Vec::from_iter(accounts.iter().map(|(account, _)| account.to_string())).join(",");
+        accounts.sort_by_key(|(_, until)| *until);
+        let [former, todays] = [true, false].map(|is_former| {
+            let some = accounts.iter().filter(|(_, until)| until.is_some() == is_former);
+            Vec::from_iter(some.map(|(account, _)| account.to_string())).join(",")
+        });
         // These are the file's own text, which a shell must not take for its commands.
         let option = |name, value: Option<String>| {
             value.map_or(String::new(), |its| format!(" --{name} '{}'", its.replace('\'', r"'\''")))
         };
         let ids = option("clearing-ids", Some(entry.clearing_ids.join(",")).filter(|its| !its.is_empty()));
+        let former = option("former-accounts", Some(former).filter(|its| !its.is_empty()));
         let address = option("adapter", entry.adapter.clone())
             + &option(
                 "adapter-certificates",
@@ -134,7 +140,8 @@ pub fn enrolment_orders(folder: &Path) -> Result<Vec<String>, FileError> {
             );
         commands
             .push(format!("switchyard institution enrol --bics {}{ids} --sponsor MEMBER", bics.join(",")));
-        commands.push(format!("switchyard institution post {} --accounts {accounts}{address}", bics[0]));
+        commands
+            .push(format!("switchyard institution post {}{former} --accounts {todays}{address}", bics[0]));
     }
     Ok(commands)
 }

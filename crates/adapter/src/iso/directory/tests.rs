@@ -1,5 +1,6 @@
 use rusqlite::Connection;
 use switchyard_client::now;
+use switchyard_types::{BankNames, CurrencyId, Height, Institution, Registry};
 use tempfile::TempDir;
 
 use super::*;
@@ -73,6 +74,35 @@ fn a_head_office_does_not_speak_for_a_branch_that_is_listed() {
     let directory = load(&folder(), &text).unwrap();
     assert!(!directory.gave("AAAADEFF500", AccountId(0), now()));
     assert!(directory.may_have_used("AAAADEFF500", AccountId(0)));
+}
+
+#[test]
+fn the_names_of_an_open_record_outrank_the_file() {
+    let ids = "clearing_ids = ['DEBLZ:1', 'DEBLZ:2']";
+    let text = [STATED, &entry("BBBBFRPP", 1, ""), &entry("CCCCITMM", 2, ids)].concat();
+    let file = load(&folder(), &text).unwrap();
+    let record = |bic: &str, ids: &[&str], account| {
+        let names =
+            BankNames { bics: vec![full(bic)], clearing_ids: ids.iter().map(|id| id.to_string()).collect() };
+        let mut record = Institution { names, opened: Some(Height(1)), ..Institution::default() };
+        record.settle_through(AccountId(account), CurrencyId(0), Timestamp(0));
+        record
+    };
+    let (b, disputed, c) = (
+        record("BBBBFRPP", &["DEBLZ:1"], 1),
+        record("BBBBFRPP", &["DEBLZ:1"], 9),
+        record("CCCCITMM", &[], 2),
+    );
+    for (records, has_second_id) in [(vec![b.clone()], true), (vec![disputed], true), (vec![b, c], false)] {
+        let registry = &mut Registry::default();
+        records.into_iter().for_each(|record| registry.enrol(record));
+        let enrolled =
+            Enrolled { registry, units: &[], suspended: Default::default(), is_test_network: true };
+        let directory = file.with_records(&enrolled, &file);
+        assert_eq!(directory.bank("DEBLZ:1").unwrap().bic, "BBBBFRPPXXX");
+        assert_eq!(directory.bank("DEBLZ:2").is_ok(), has_second_id);
+        assert_eq!(directory.bearers("DEBLZ:1").last().unwrap().bic, "CCCCITMMXXX");
+    }
 }
 
 #[test]

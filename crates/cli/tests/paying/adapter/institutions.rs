@@ -174,6 +174,24 @@ fn banks_of_a_file_enrol_after_the_upgrade_with_no_restart_and_pay_nothing_twice
 }
 
 #[test]
+fn an_enrolment_revives_no_account_in_a_currency_that_the_bank_has_given_up() {
+    let (net, mut banks) = (overseen(start_net()), Banks::new());
+    banks.stated();
+    banks.directory = banks.entry(A, 0) + &banks.entry_with(B, 1) + &banks.entry(C, 2);
+    let (folder, a) = (&net.folder, banks.start(&net.folder, 0, "a"));
+    let dollars = |id| send(&a, &by_id(A, B, id).replace("EUR", "USD"));
+    expect(&dollars("before"), &rejected("AM03"));
+    let commands = folder.run("directory orders --dir a").done()["commands"].take();
+    let [_, posted] = [2, 3].map(|place| {
+        let text = commands[place].as_str().unwrap().replace("switchyard ", "").replace('\'', "");
+        folder.run(&text.replace("MEMBER", "1")).done()
+    });
+    assert_eq!(posted["frozen"], serde_json::json!([5]));
+    expect(&dollars("after"), "<TxSts>RJCT<");
+    assert_eq!(balance(folder, 5), OPENING);
+}
+
+#[test]
 fn a_key_that_an_institution_shares_with_an_outsider_pays_for_only_one_of_them() {
     let mut spec = Spec::local(4, 40, "pbft", FaultModel::Byzantine).unwrap();
     (spec.currencies, spec.test.account_keys) = (vec![("EUR".into(), 2)], 8.try_into().ok());

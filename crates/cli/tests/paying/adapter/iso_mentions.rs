@@ -5,7 +5,7 @@ use switchyard_client::{Client, HoldAnswer, Network, Options};
 use switchyard_types::{AccountId, Line, TestKey, Transfer};
 
 use super::iso_banks::*;
-use super::messages::{expect, rejected, send};
+use super::messages::{SETTLED, expect, rejected, send};
 use super::service::Adapter;
 use super::start_net;
 
@@ -234,4 +234,37 @@ fn an_answer_that_also_rejects_its_payment_accepts_nothing() {
         expect(&first, PAID);
         expect(&second, &rejected("MS03"));
     });
+}
+
+#[test]
+fn a_return_counts_only_against_the_payment_that_agrees_with_all_of_it() {
+    with_banks(|[a, b, _]| {
+        let (id, named) = (element("TxId", "7"), |message: String, id| message.replace(">M<", id));
+        let both = element("EndToEndId", "X") + &id + &uetr(1);
+        expect(&send(a, &named(pacs_009(A, B, &id), ">RETAIL<")), PAID);
+        expect(&send(a, &named(pacs_009(A, B, &both), ">TREASURY<")), PAID);
+        let give_back = |parts: &[&str]| send(b, &pacs_004(B, A, &(element("RtrId", "R") + &parts.concat())));
+        for (parts, reason) in [
+            ([about("TREASURY", "009"), original(&id)], "AM05"),
+            ([about("RETAIL", "008"), original(&id)], "AM05"),
+            ([String::new(), original(&id)], "CH21"),
+            ([original(&element("EndToEndId", "Y")), original(&uetr(1))], "AM05"),
+            ([original(&element("TxId", "8")), original(&uetr(1))], "AM05"),
+        ] {
+            expect(&give_back(&[&parts[0], &parts[1]]), &rejected(reason));
+        }
+        expect(&give_back(&[&about("TREASURY", "009"), &original(&both)]), SETTLED);
+        expect(&give_back(&[&about("RETAIL", "009"), &original(&id)]), SETTLED);
+    });
+}
+
+#[test]
+fn a_message_that_names_two_payees_is_refused_whatever_accounts_they_have() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    banks.directory = banks.entry(A, 0) + &banks.entry(B, 1) + &banks.entry_with(C, 2);
+    let [a, _b] = [0, 1].map(|member| banks.start(&net.folder, member, &member.to_string()));
+    let dollars = pacs_009(A, B, &uetr(1)).replace("EUR", "USD");
+    let with_header = |payee| dollars.replace("</GrpHdr>", &(agent("InstdAgt", payee) + "</GrpHdr>"));
+    expect(&send(&a, &with_header(C)), &rejected("RC01"));
+    expect(&send(&a, &with_header(B)), PAID);
 }
