@@ -55,7 +55,7 @@ with Net(4, *FLAGS, port=7400, binary=OLD) as net:
     got += [b.send(pacs004(B, NEW, "100.00", original(tx="1"), "R")), a.send(pacs009(NEW, B, "1.00", tx="2"))]
     for payer, payee, sender, receiver in (NEW, B, a, b), (B, NEW, b, a):
         paying = later(sender.send, pacs008(payer, payee, "5.00", tag := uetr()))
-        expect(receiver.inbox_message(tag, 9), f"no inbox message comes to {payee}")
+        expect(receiver.letter(tag, 9), f"no inbox message comes to {payee}")
         receiver.send(pacs002(payee, payer, original(tag)))
         got.append(paying.result())
     figure = f"{[said(its) for its in got]}; B gained {net.gained(1)}"

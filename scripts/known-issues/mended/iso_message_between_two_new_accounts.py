@@ -19,5 +19,5 @@ with Net(4, *FLAGS, port=7400) as net:
     for bank in banks:
         bank.stop()
     banks = [start(m, 0 if CONTROL else 8, 9, "standby" if m == 1 else f"bank-{m}") for m in range(4)]
-    expect(banks[1].inbox_message(U, 20), f"no message comes: {banks[1].get('/v1/iso20022/missing')}")
+    expect(banks[1].letter(U, 20), f"no message comes: {banks[1].get('/v1/iso20022/missing')}")
     print("the inbox message has come")

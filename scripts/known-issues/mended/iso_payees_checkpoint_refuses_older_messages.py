@@ -34,12 +34,12 @@ with Net(4, *FLAGS, port=7400) as net:
         net.until(30, "no checkpoint", "checkpoint", "--out", net.dir / "checkpoint.json")
     b.start()
     need(
-        a.send(pacs009(A, B, "1.00", new))["status"] == "ACSC" and b.inbox_message(new, 30),
+        a.send(pacs009(A, B, "1.00", new))["status"] == "ACSC" and b.letter(new, 30),
         "not even a new message arrives",
     )
     need(net.gained(1) == 50100, "not paid")
     expect(
-        b.inbox_message(old, 20),
+        b.letter(old, 20),
         "B has the 500.00, but their message has not come in 20 s, although a later one has",
     )
     print("the message has come")

@@ -21,7 +21,7 @@ with Net(4, *FLAGS, port=7400, binary=os.path.join(os.environ["OLD"], "switchyar
 
     def pay():
         paying = later(a.send, message)
-        if b.inbox_message(tag, 9):
+        if b.letter(tag, 9):
             b.send(pacs002(B, A, original(tag)))
         return paying.result()
 

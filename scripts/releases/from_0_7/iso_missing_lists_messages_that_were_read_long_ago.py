@@ -27,7 +27,7 @@ with Net(4, *FLAGS, port=7400, binary=os.path.join(os.environ["OLD"], "switchyar
     for _step in range(11):
         calendar.advance(0 if CONTROL else 3 * DAY), time.sleep(1), net.settle()
         need(
-            a.send(pacs009(A, B, "1.00", tag := uetr()))["status"] == "ACSC" and b.inbox_message(tag, 9),
+            a.send(pacs009(A, B, "1.00", tag := uetr()))["status"] == "ACSC" and b.letter(tag, 9),
             "no inbox message",
         )
     counts = []
