@@ -109,9 +109,11 @@ pub async fn ask(context: &Arc<Context>, number: u32, question: &[u8]) -> tonic:
 /// Takes the contents of a peer's `Message::ProxiedRequest`. It does not block.
 pub fn take(context: &Arc<Context>, peer: ValidatorId, bytes: &[u8]) {
     if let Some(exchange) = Exchange::take(context, peer, bytes) {
-        let ration = exchange.peer().ration.clone();
+        let (ration, caller) = (exchange.peer().ration.clone(), exchange.peer().caller.clone());
         let answer = exchange.share.clone().unless_recalled(answer(exchange));
-        context.threads.payers.spawn(ration.govern(async { timeout(PROXY_TIME_MAX, answer).await }));
+        context
+            .threads
+            .spawn_call(&caller, ration.govern(async { _ = timeout(PROXY_TIME_MAX, answer).await }));
     }
 }
 
@@ -122,8 +124,9 @@ async fn answer(mut exchange: Exchange) -> Option<()> {
     // A validator can have anything ordered anyway.
     request.extensions_mut().insert(Role::Writer);
     request.extensions_mut().insert(peer.caller.clone());
-    let testimony =
-        read::witness(&Service(exchange.context.clone()), request).await.ok()?.get_ref().encode_to_vec();
+    let service = Service(exchange.context.clone());
+    let testimony = exchange.context.contain_call(read::witness(&service, request)).await.flatten();
+    let testimony = testimony.ok().map(|its| its.get_ref().encode_to_vec())?;
     peer.ration.charge_bytes(testimony.len());
     exchange.forget_question();
     let _held = exchange.share.hold(testimony.len())?;
