@@ -1,7 +1,7 @@
 """A validator goes from the last release to this one, back, and forward again, with deltas on its disk.
 
-`switchyard stop` ends both releases. Each start must take up the other's deltas, and catch up without a rejoin, also
-after a kill.
+`switchyard stop` ends both releases. Each start must take up the other's deltas, and catch up without a
+rejoin, also after a kill.
 """
 
 import json
