@@ -38,6 +38,9 @@ def start(net, binary):
 
 
 with Net(4, port=7400, binary=LAST) as net:
+    net.binary = THIS
+    need(net.voters(4)["transfers_per_second"] == 0, "an idle validator of the last release has no rate")
+    net.binary = LAST
     pay(net, "under-the-last")
     stop(net)
     need((first := start(net, THIS)) > 0, "the last release's delta was not used")

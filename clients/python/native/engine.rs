@@ -202,7 +202,8 @@ impl Engine {
     }
 
     /// `submit` for each, all at once and far more cheaply. Once all have ended, it returns their confirmations in order, or raises
-    /// the first error. With `return_exceptions`, each error takes its submission's place instead.
+    /// the first error, which concerns only its own submission. One that breaks a limit is `Refused` as `malformed`.
+    /// With `return_exceptions`, each error takes its submission's place instead.
     #[pyo3(signature = (submissions, *, return_exceptions=false))]
     fn submit_all(&self, submissions: &Object, return_exceptions: bool) -> PyResult<Call> {
         let drafts: Arc<[_]> =

@@ -144,6 +144,14 @@ pub async fn submit(session: Arc<Session>, submission: Submission) -> Result<Ans
     Ok(answer(move |py| Err(PyErr::from_value(class!(py, Unanswered).call1((detail, cause.name()))?))))
 }
 
+/// The error of one entry of a list. `ValueError` would say that nothing of the list was sent.
+fn as_entrys(error: Error) -> Error {
+    match error {
+        Error::Invalid(flaw) => Error::Refused { cause: Cause::Malformed, detail: flaw.to_string() },
+        error => error,
+    }
+}
+
 /// [`submit`] for each, on all of the runtime's threads. The answer comes once all have ended.
 pub async fn submit_all(session: Arc<Session>, drafts: Arc<[Draft]>, return_exceptions: bool) -> Answer {
     let mut tasks = JoinSet::new();
@@ -152,7 +160,7 @@ pub async fn submit_all(session: Arc<Session>, drafts: Arc<[Draft]>, return_exce
         tasks.spawn(async move {
             let one = |draft: &Draft| {
                 let signed = draft.clone().into_signed();
-                session.clone().persist(|session| submit(session, signed))
+                session.clone().persist(|session| async { submit(session, signed).await.map_err(as_entrys) })
             };
             let calls = Vec::from_iter(drafts[first..].iter().take(DRAFTS_PER_TASK).map(one));
             (first, join_all(calls).await)

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import uuid
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import replace
@@ -69,6 +70,19 @@ def test_lists_of_submissions_and_reads_keep_their_order_and_no_error_hides_a_re
             with pytest.raises(Refused, match="not_found"):
                 client.balances([0, 10**9], proved=proved)
         assert (client.submit_all([]), client.balances([]), client.payment_statuses([])) == ((), (), ())
+
+
+@pytest.mark.parametrize("name", [None, "invoice+rest"])
+def test_a_submission_that_cannot_be_sent_takes_its_place_in_a_list(cluster: Cluster, name: str | None) -> None:
+    key = cluster.network.genesis.test_account_key
+    lines = [Transfer(1, 2, 1, "r" * 35, tag=uuid.uuid4()) for _ in range(1 if name else 2000)]
+    with Client(cluster.network) as client:
+        signed = [client.sign(key(0), Transfer(0, 3, 1)), client.sign(key(1), lines, name)]
+        paid, refusal = client.submit_all(signed, return_exceptions=True)
+        assert not isinstance(paid, Exception)
+        assert isinstance(refusal, Refused)
+        with pytest.raises(Refused, match="malformed"):
+            client.submit_all(signed)
 
 
 @pytest.mark.parametrize("has_answered", [False, True])

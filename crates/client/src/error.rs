@@ -115,12 +115,34 @@ impl Error {
         if let Self::Unknown { last, .. } = self { last.filter(|cause| is_for_now(*cause)) } else { None }
     }
 
-    /// For the error of one round of attempts, if a copy may have left before that round.
+    /// For the error of one step of a call, if an earlier step may have sent something that can still settle. No such error
+    /// says that nothing was sent.
     pub(crate) fn after_sending(self, has_sent: bool) -> Self {
-        match self {
-            Self::Unavailable { detail } if has_sent => Self::Unknown { last: None, detail },
-            error => error,
-        }
+        let says_unsent = match &self {
+            Self::File(_)
+            | Self::Invalid(_)
+            | Self::NoSuchValidator { .. }
+            | Self::Address { .. }
+            | Self::NotTestNetwork
+            | Self::Signing { .. }
+            | Self::Device { .. }
+            | Self::Behind { .. }
+            | Self::Unavailable { .. }
+            | Self::Undecided { .. }
+            | Self::MaybePruned { .. } => true,
+            Self::NotRefused { .. }
+            | Self::Refused { .. }
+            | Self::UsedBeforeUpgrade { .. }
+            | Self::UnfinishedAtUpgrade { .. }
+            | Self::Rejected { .. }
+            | Self::Pruned { .. }
+            | Self::GivenUp { .. }
+            | Self::Wrong { .. }
+            | Self::NewerFormat { .. }
+            | Self::UnknownHold { .. }
+            | Self::Unknown { .. } => false,
+        };
+        if has_sent && says_unsent { Self::Unknown { last: None, detail: self.to_string() } } else { self }
     }
 
     pub fn is_refusal(&self, wanted: Cause) -> bool {

@@ -53,6 +53,12 @@ pub fn certificate_fingerprint(path: &Path) -> Result<Digest, FileError> {
             "it is an authority's (CA:TRUE), and a record lists only single certificates",
         ));
     }
+    if chain.is_list() {
+        return Err(FileError::new(
+            path,
+            "it has several holders' certificates. Give each in a file of its own",
+        ));
+    }
     Ok(Digest(chain.fingerprint()))
 }
 

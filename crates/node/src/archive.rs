@@ -133,6 +133,6 @@ impl Archivist {
             }
             state.current_at = Some(since);
         }
-        state.height = archive.map(|archive| archive.tip().height).unwrap_or_default();
+        state.height = Some(archive.map(|archive| archive.tip().height).unwrap_or_default());
     }
 }

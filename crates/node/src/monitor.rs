@@ -121,8 +121,8 @@ pub struct DiskSpace {
 
 #[derive(Clone, Default)]
 pub struct ArchiveState {
-    /// As far as its index says.
-    pub height: Height,
+    /// As far as its index says. None until that has been read.
+    pub height: Option<Height>,
     /// Where an observer last found it to end, without heeding the index.
     pub found: Height,
     /// The archive has all that this machine held then. None without an archive.
@@ -133,7 +133,7 @@ pub struct ArchiveState {
 
 impl ArchiveState {
     pub fn furthest(&self) -> Height {
-        self.height.max(self.found)
+        self.height.unwrap_or_default().max(self.found)
     }
 }
 

@@ -8,7 +8,7 @@ use std::os::unix::net::{self, UnixDatagram};
 use std::str::FromStr;
 use std::sync::Mutex;
 
-use switchyard_client::Addresses;
+use switchyard_client::{Addresses, check_address};
 
 use crate::Listen;
 
@@ -26,7 +26,9 @@ pub struct Host {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("{text:?} is not host:port with room for {PORTS_PER_VALIDATOR} ports in a row")]
+#[error(
+    "{text:?} is not host:port with room for {PORTS_PER_VALIDATOR} ports in a row. Write an IPv6 address in brackets"
+)]
 pub struct BadHost {
     text: String,
 }
@@ -39,7 +41,7 @@ impl FromStr for Host {
             let (name, port) = text.rsplit_once(':')?;
             let valid = |c: char| c.is_ascii_alphanumeric() || ".-_:[]".contains(c);
             let port = port.parse().ok().filter(|port| (1..=u16::MAX - 2).contains(port))?;
-            (!name.is_empty() && name.chars().all(valid)).then(|| Self { name: name.into(), port })
+            (name.chars().all(valid) && check_address(text).is_ok()).then(|| Self { name: name.into(), port })
         };
         parse().ok_or_else(|| BadHost { text: text.into() })
     }
@@ -119,6 +121,17 @@ pub fn busy_address(listen: &Listen) -> Option<(SocketAddr, std::io::Error)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_host_is_one_that_clients_can_dial() {
+        for text in ["[::1]:7409", "pay_1.example:7409", "127.0.0.1:7409"] {
+            assert!(text.parse::<Host>().is_ok(), "{text}");
+        }
+        let long = "a.".repeat(130) + "a:7409";
+        for text in [":7409", "::1:7409", "[::1:7409", "a..b:7409", "127.0.0.256:7409", "127.1:7409", &long] {
+            assert!(text.parse::<Host>().is_err(), "{text}");
+        }
+    }
 
     #[test]
     fn ports_that_another_has_claimed_are_passed_over_although_nobody_listens() {

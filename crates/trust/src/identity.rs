@@ -14,6 +14,7 @@ use crate::{Unusable, handshake, pem};
 pub struct Chain {
     certificates: Vec<CertificateDer<'static>>,
     is_authority: bool,
+    is_list: bool,
     expiries: Vec<Expiry>,
     /// When its own is valid. Only the other end knows which of the rest it needs.
     pub validity: Range<i64>,
@@ -30,7 +31,8 @@ impl Chain {
         let validity = parsed.first().map(certificate::validity);
         let validity = validity.ok_or_else(|| Unusable("it holds no certificate in PEM".into()))?;
         let (is_authority, expiries) = (parsed[0].is_ca(), parsed.iter().map(Expiry::of).collect());
-        Ok(Self { certificates, is_authority, expiries, validity })
+        let is_list = parsed[1..].iter().any(|later| !later.is_ca());
+        Ok(Self { certificates, is_authority, is_list, expiries, validity })
     }
 
     /// No validator admits an authority as a client, and a TLS alert could not say why.
@@ -42,6 +44,11 @@ impl Chain {
 
     pub fn is_authority(&self) -> bool {
         self.is_authority
+    }
+
+    /// Whether the file has the certificates of several holders, and not one with its authorities.
+    pub fn is_list(&self) -> bool {
+        self.is_list
     }
 
     /// That of its own certificate.

@@ -28,6 +28,7 @@ mod results;
 mod retry;
 mod run;
 mod shared_parts;
+mod whole_groups;
 
 use std::collections::HashMap;
 use std::ops::Range;

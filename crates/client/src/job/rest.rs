@@ -20,8 +20,8 @@ pub(super) fn name_of_rest(mut name: Name, old_lines: usize) -> Name {
 }
 
 impl Job {
-    /// Reads how far these `actors` have come, under both names.
-    pub(super) async fn read(&self, client: &Client, actors: &[usize]) -> Result<Vec<Progress>, Error> {
+    /// Reads how far these `actors` have come, under both names. Each may be read at another height.
+    pub(super) async fn read_each(&self, client: &Client, actors: &[usize]) -> Result<Vec<Progress>, Error> {
         let has_rest = |actor: usize, progress: &Progress| {
             matches!(progress.bar, Some(Bar::Closed { is_read: true, .. }))
                 && !self.left(actor, progress).is_empty()

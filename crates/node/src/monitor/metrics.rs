@@ -27,7 +27,7 @@ fn fill(mut page: Page, monitor: &Monitor) {
     page.gauge("blocks_owed", "Older blocks that it has yet to fetch", *monitor.blocks_owed.lock() as f64);
     page.api(&monitor.api);
     monitor.outcomes.register(page.0);
-    page.archive(&monitor.archive.lock().clone());
+    page.archive(&monitor.archive.lock().clone(), monitor.observer.is_some());
     page.gauge("buffer_cap_bytes", "The cap on buffered messages", monitor.buffer_cap_bytes as f64);
     page.0.register("stage_seconds", "Time in each stage of a transfer's path", monitor.stages.clone());
     page.0.register("consensus_turn_seconds", "Time from waking to sleeping", monitor.turns.clone());
@@ -95,9 +95,19 @@ impl Page<'_> {
         );
     }
 
-    fn archive(&mut self, ArchiveState { height, current_at, trouble, .. }: &ArchiveState) {
+    fn archive(
+        &mut self,
+        ArchiveState { height, current_at, trouble, .. }: &ArchiveState,
+        is_observer: bool,
+    ) {
         let lag = current_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
-        self.gauge("archive_height", "The newest block in the archive", height.0 as f64);
+        // Operators wait until an observer's own height equals this one, and a new observer's is 0.
+        let unread = if is_observer && current_at.is_some() { f64::NAN } else { 0.0 };
+        self.gauge(
+            "archive_height",
+            "The newest block in the archive",
+            height.map_or(unread, |its| its.0 as f64),
+        );
         self.gauge(
             "archive_lag_seconds",
             "How long ago the archive was seen to have all of this history",

@@ -97,13 +97,16 @@ pub async fn require_open(
     }
     if motion.change == (MembershipChange::Retire { successor: None }) {
         for Currency { code, issuer, .. } in client.currencies().await? {
-            if let Some(issuer) = issuer
-                && roster.keeper(client.account(issuer, None).await?.1.member) == Some(motion.member)
-            {
-                note!(
-                    "warning: this freezes the issuer of {code}. Name another with `switchyard currency propose`"
-                );
-            }
+            let Some(issuer) = issuer else { continue };
+            // A suspended member's client may read no account, and must still repeat a lost retirement.
+            let verb = match client.account(issuer, None).await {
+                Ok((_, account)) if roster.keeper(account.member) != Some(motion.member) => continue,
+                Ok(_) => "freezes",
+                Err(_) => "may freeze",
+            };
+            note!(
+                "warning: this {verb} the issuer of {code}. Name another with `switchyard currency propose`"
+            );
         }
     }
     Ok(())

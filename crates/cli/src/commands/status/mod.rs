@@ -46,8 +46,8 @@ struct Status {
     height: Height,
     network_height: Height,
     oldest_height: u64,
-    /// In the viewer's last second, if its release says.
-    transfers_per_second: Option<u32>,
+    /// In the viewer's last second.
+    transfers_per_second: u32,
     epoch: EpochNumber,
     protocol: String,
     model: FaultModel,
@@ -261,7 +261,7 @@ impl Status {
             test_network: genesis.test.is_some(),
             validators: committee.validators().map(row).collect(),
             diagnosis: Diagnosis::of(validator, committee, &engine, node.hung)
-                .at_rate(node.transfers_per_second.unwrap_or(0)),
+                .at_rate(node.transfers_per_second),
             warnings: warnings(answers.values().flatten()),
             validator,
             version: node.version,

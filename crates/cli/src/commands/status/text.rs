@@ -31,7 +31,7 @@ pub fn render(status: &Status) -> String {
         format!("network   {name} ({network:?}), as validator {validator} sees it"),
         format!("state     {state}: {}", diagnosis.explanation),
         format!("height    {height}, in epoch {epoch}"),
-        format!("rate      {}", rate(status.transfers_per_second)),
+        format!("rate      {} transfers a second", status.transfers_per_second),
         format!("protocol  {protocol} ({model}), round {round}, leader {leader}"),
         format!(
             "quorum    {voters} of {size} vote and it takes {quorum}{for_switch}; {may_fail} more may fail"
@@ -114,10 +114,4 @@ fn table<const COLUMNS: usize>(rows: Vec<[String; COLUMNS]>) -> Vec<String> {
 
 fn or_dash(value: Option<impl ToString>) -> String {
     value.map_or("-".into(), |value| value.to_string())
-}
-
-fn rate(transfers_per_second: Option<u32>) -> String {
-    transfers_per_second.map_or("unknown, since this validator's release does not say".into(), |rate| {
-        format!("{rate} transfers a second")
-    })
 }

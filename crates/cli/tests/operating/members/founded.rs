@@ -136,6 +136,12 @@ fn move_and_replace(Net { processes, folder }: &mut Net) {
     let posted =
         run(folder, 2, &format!("member post --address {address} {certificates} --key dead/operator.key"))
             .done();
+    folder.write(
+        "both.pem",
+        &(folder.read("validator-0/client/client.pem") + &folder.read("dead/client/client.pem")),
+    );
+    run(folder, 2, "member post --client-certificates both.pem --key dead/operator.key")
+        .fails(2, "several holders");
     let old = switchyard_client::certificate_fingerprint(&folder.path("dead/client/client.pem")).unwrap();
     assert!(posted["withdrawn"].as_array().unwrap().contains(&old.to_string().into()), "{posted}");
     await_voters(folder, 3, &[0, 1, 2, 3]);
@@ -329,7 +335,10 @@ fn post_clients(net: &Net, guest: &str) {
 
 /// Member 1 withdraws the certificate of a guest, and a rollback undoes that. The validators keep all files but the `lost` ones.
 fn undo_a_withdrawal(lost: &[&str]) -> Net {
-    let mut founded = found();
+    undo_a_withdrawal_in(found(), lost)
+}
+
+fn undo_a_withdrawal_in(mut founded: Net, lost: &[&str]) -> Net {
     let net = &mut founded;
     crate::given_up::copy(&net.folder, "validator-1/client", "guest");
     ["key", "pem"]
@@ -390,6 +399,23 @@ fn a_client_that_only_a_suspended_members_record_admits_can_give_orders_but_cann
     resume(net, 1);
     run(&net.folder, 1, &format!("balance {account} --validator 0")).done();
     assert!(!is_admitted(net));
+}
+
+#[test]
+fn a_suspended_members_client_can_draft_a_retirement_although_it_cannot_read_the_issuers() {
+    let net = found();
+    let key = net.folder.run("keygen --out issuer.key").done()["public_key"].take();
+    let currency =
+        format!("currency propose usd.json --code USD --issuer 0 --public-key {}", key.as_str().unwrap());
+    run(&net.folder, 0, &currency).done();
+    (0..3).for_each(|member| {
+        _ = run(&net.folder, member, "currency approve usd.json --key HOME/operator.key").done()
+    });
+    run(&net.folder, 0, "currency submit usd.json --key HOME/operator.key").done();
+    let net = undo_a_withdrawal_in(net, &["orders", "withdrawn.json"]);
+    let guest = |line: &str| net.folder.run(&format!("{line} --net guest --validator 0"));
+    eventually(|| guest("block 1").json["error"] == "paused");
+    guest("member propose retire.json --retire 2").done();
 }
 
 #[test]

@@ -344,7 +344,11 @@ fn a_recovery_keeps_a_payment_that_only_the_archive_held() {
     let Net { processes, folder } = &mut doomed.net;
     let mut rescuer = Observer::start(folder, "--dir rescuer --from-archive vault");
     let end = folder.run(AUDIT).done()["height"].take();
-    rescuer.await_metric("observer_height", |height| height == number(&end) as f64);
+    await_that("its heights are equal, as the runbook asks", || {
+        let archived = rescuer.metric("archive_height");
+        archived.is_some() && archived == rescuer.metric("observer_height")
+    });
+    assert_eq!(rescuer.metric("observer_height"), Some(number(&end) as f64));
     signal(rescuer.process(), rustix::process::Signal::TERM);
     rescuer.await_exit().done();
     processes.kill(ValidatorId(0));

@@ -40,6 +40,6 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
         warnings,
         datagram_bytes: datagram_bytes.iter().map(|&(peer, bytes)| (peer.0.into(), bytes as u32)).collect(),
         other_wire_version: other_wire_version.iter().map(|peer| peer.0.into()).collect(),
-        transfers_per_second: Some(transfers_per_second),
+        transfers_per_second,
     })
 }
