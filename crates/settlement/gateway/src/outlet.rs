@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
 use switchyard_limits::Charge;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use tonic::codegen::BoxStream;
 
-use crate::limits::UNREAD_TIME_MAX;
+use crate::limits::{SHORT_REPLY_BYTES_MAX, UNREAD_TIME_MAX};
 use crate::places::{PLACE_TAKEN, Place};
 use crate::room::Caller;
 
@@ -49,7 +50,6 @@ impl<T: Message + 'static> Outlet<T> {
             let held = self.caller.charge(message.encoded_len());
             (message, held)
         };
-        let unread = || Status::aborted(format!("the client read nothing for {UNREAD_TIME_MAX:?}"));
         for charged in messages.into_iter().map(charge).collect::<Vec<_>>() {
             self.caller
                 .while_reading(self.sender.send(Ok(charged)))
@@ -59,6 +59,37 @@ impl<T: Message + 'static> Outlet<T> {
         }
         Ok(())
     }
+}
+
+impl Outlet<Bytes> {
+    /// While room is short, it returns only once long `bytes` have left. So no stream then reads ahead of its client.
+    pub async fn send_framed(&self, bytes: Bytes) -> Result<(), Status> {
+        if bytes.len() <= SHORT_REPLY_BYTES_MAX {
+            return self.send(Vec::from_iter(Some(bytes).filter(|its| !its.is_empty()))).await;
+        }
+        let (_unsent, left) = oneshot::channel();
+        self.send(vec![Bytes::from_owner(Watched { bytes, _unsent })]).await?;
+        if self.caller.is_room_short() {
+            self.caller.while_reading(left).await.ok_or_else(unread)?.ok();
+        }
+        Ok(())
+    }
+}
+
+/// Bytes whose sender learns when they are freed.
+struct Watched {
+    bytes: Bytes,
+    _unsent: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for Watched {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+fn unread() -> Status {
+    Status::aborted(format!("the client read nothing for {UNREAD_TIME_MAX:?}"))
 }
 
 #[cfg(test)]

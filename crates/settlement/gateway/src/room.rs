@@ -281,6 +281,20 @@ impl Caller {
         self.calls.held_bytes() + bytes > self.room.allowance.free_bytes() / 2
     }
 
+    /// Whether over a quarter of the room is in use.
+    pub fn is_room_short(&self) -> bool {
+        3 * self.room.allowance.held_bytes() > self.room.allowance.free_bytes()
+    }
+
+    /// Rule 2 for a block of so many `bytes`, which it holds already. That rule would never let a small room serve a large
+    /// block, so one that takes a quarter of all is served if it fits, and is the connection's only one.
+    pub fn has_room_for_block(&self, bytes: usize) -> bool {
+        let (held, free) = (self.room.allowance.held_bytes(), self.room.allowance.free_bytes());
+        let is_alone = self.calls_of(CallSort::Blocks).held_bytes() <= bytes + LIGHT_CALLS_BYTES_MAX;
+        !self.is_greedy_for(CallSort::Blocks, 0)
+            || is_alone && 4 * bytes > held + free && free >= REPLY_SLACK_BYTES_MAX + CODEC_BUFFER_BYTES
+    }
+
     /// The part of its calls that this `sort` holds.
     pub fn calls_of(&self, sort: CallSort) -> &Arc<Allowance> {
         &self.sorts[sort as usize]
@@ -338,6 +352,7 @@ impl Caller {
 #[cfg(test)]
 pub mod tests {
     use switchyard_types::ValidatorId;
+    use switchyard_types::limits::PROPOSAL_BYTES_MAX;
 
     use super::*;
 
@@ -399,6 +414,17 @@ pub mod tests {
         };
         let _liars = [1, 2, 3, 4].map(|certificate| call(certificate, &[0]).unwrap());
         assert!(call(5, &[0]).is_err() && call(6, &[0, 1]).is_ok());
+    }
+
+    #[tokio::test]
+    async fn the_least_room_serves_the_largest_block_one_at_a_time() {
+        let room = Room::new(4 << 20, usize::MAX);
+        let callers = [(); 8].map(|()| connect(&room).unwrap());
+        let hold = |caller: &Caller| caller.calls_of(CallSort::Blocks).charge(PROPOSAL_BYTES_MAX * 9 / 8);
+        let first = hold(&callers[0]);
+        assert!(callers[0].has_room_for_block(first.bytes()));
+        let second = hold(&callers[1]);
+        assert!(!callers[1].has_room_for_block(second.bytes()));
     }
 
     #[tokio::test]

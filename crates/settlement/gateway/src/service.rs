@@ -193,17 +193,21 @@ impl Validator for Service {
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
         self.require_unrestricted(&request)?;
         self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
-        reply(read::follow::blocks(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
+        Ok(Framed::response(read::follow::blocks(
+            &self.0,
+            caller(&request),
+            Checker::of(&request),
+            request.into_inner(),
+        )?))
     }
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
         self.require_unrestricted(&request)?;
         self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
         let (caller, checker, span) = (caller(&request), Checker::of(&request), request.into_inner());
-        match span.in_pieces {
-            true => reply(read::follow::commits_in_pieces(&self.0, caller, checker, span)),
-            false => Ok(Framed::response(read::follow::whole_commits(&self.0, caller, checker, span)?)),
-        }
+        let follow =
+            if span.in_pieces { read::follow::commits_in_pieces } else { read::follow::whole_commits };
+        Ok(Framed::response(follow(&self.0, caller, checker, span)?))
     }
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
@@ -215,6 +219,11 @@ impl Validator for Service {
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
         self.require_unrestricted(&request)?;
         self.0.require_canonical(&caller(&request), Checker::of(&request)).await?;
-        reply(read::movements(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
+        Ok(Framed::response(read::movements(
+            &self.0,
+            caller(&request),
+            Checker::of(&request),
+            request.into_inner(),
+        )?))
     }
 }

@@ -86,7 +86,8 @@ pub fn serve(
         if kind == Kind::Read && call.caller.is_greedy_for(sort, 0) {
             return refuse(noted, busy());
         }
-        let meter = move |bytes| Bytes::from_owner(Unsent::new(bytes, &call));
+        let is_framed = Framed::is_in(&response);
+        let meter = move |bytes| Bytes::from_owner(Unsent::new(bytes, &call, is_framed));
         let note_end = noted.answered(&response);
         let pass = move |frame: Frame<Bytes>| {
             frame.trailers_ref().into_iter().for_each(&note_end);
@@ -167,16 +168,20 @@ impl Drop for Call {
 struct Unsent {
     bytes: Bytes,
     call: Arc<Call>,
+    /// Framed bytes pass no encoder, and so take room only until they have left.
+    _framed: Option<Charge>,
 }
 
 impl Unsent {
-    fn new(bytes: Bytes, call: &Arc<Call>) -> Self {
+    fn new(bytes: Bytes, call: &Arc<Call>, is_framed: bool) -> Self {
         let (waiting, buffer) = &mut *call.reply.lock();
         *waiting += bytes.len();
         call.caller.unsent_bytes.fetch_add(bytes.len(), Relaxed);
-        buffer.raise_to(CODEC_BUFFER_BYTES + *waiting + REPLY_SLACK_BYTES_MAX.min(*waiting));
+        let encoded = if is_framed { 0 } else { *waiting };
+        buffer.raise_to(CODEC_BUFFER_BYTES + encoded + REPLY_SLACK_BYTES_MAX.min(encoded));
+        let _framed = is_framed.then(|| call.caller.all.charge(bytes.len()));
         call.caller.enforce();
-        Self { bytes, call: call.clone() }
+        Self { bytes, call: call.clone(), _framed }
     }
 }
 

@@ -11,11 +11,9 @@ use switchyard_limits::Charge;
 use tonic::Status;
 
 use super::{Call, Kind, busy};
+use crate::framed::PREFIX_BYTES;
 use crate::limits::CODEC_BUFFER_BYTES;
 use crate::room::Caller;
-
-/// Before each gRPC message: a flag, and its length in four bytes.
-const PREFIX_BYTES: usize = 5;
 
 pub struct RequestBody {
     body: Incoming,

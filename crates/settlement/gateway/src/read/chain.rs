@@ -33,7 +33,7 @@ pub async fn block(
     };
     let reply = turn.read(Source::Disk, read).await?;
     let held = caller.calls_of(CallSort::Blocks).charge(reply.block.len() + reply.finality.len());
-    if caller.is_greedy_for(CallSort::Blocks, 0) {
+    if !caller.has_room_for_block(held.bytes()) {
         return Err(context.refusal(Cause::Busy, "this connection has no room for the block"));
     }
     context.turns.uplink.admit(held.bytes()).await;

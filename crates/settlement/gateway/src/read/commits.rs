@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
-use prost::Message;
 use switchyard_api::{CommitReply, Refusal, Span};
 use switchyard_store::{History, Passage, Point, ReadError};
 use switchyard_types::{Commit, EpochNumber, Header, Height, Sequence, encode};
 
-use super::follow::follow;
+use super::follow::{follow, framed};
 use super::freshness::Checker;
 use crate::context::Context;
 use crate::outlet::Replies;
@@ -39,16 +38,16 @@ impl Sent {
 }
 
 /// Replies, and the last block whose commit they end.
-type Read<T, E = Refusal> = Result<(Vec<T>, Height), E>;
+type Read<T, E = Refusal> = Result<(T, Height), E>;
 
 pub fn commits_in_pieces(
     context: &Arc<Context>,
     caller: Arc<Caller>,
     checker: Checker,
     span: Span,
-) -> Result<Replies<CommitReply>, Refusal> {
+) -> Result<Replies<Bytes>, Refusal> {
     commits(context, caller, checker, span, |history, heights, sent| {
-        pieces(history, heights, sent, usize::MAX).map_err(stored::refusal)
+        pieces(history, heights, sent, usize::MAX).map(framed).map_err(stored::refusal)
     })
 }
 
@@ -62,13 +61,13 @@ pub fn whole_commits(
     commits(context, caller, checker, span, part_of_message)
 }
 
-fn commits<T: Message + 'static>(
+fn commits(
     context: &Arc<Context>,
     caller: Arc<Caller>,
     checker: Checker,
     span: Span,
-    read: fn(&History, RangeInclusive<Height>, &mut Sent) -> Read<T>,
-) -> Result<Replies<T>, Refusal> {
+    read: fn(&History, RangeInclusive<Height>, &mut Sent) -> Read<Bytes>,
+) -> Result<Replies<Bytes>, Refusal> {
     let (sent, in_pieces) = (Mutex::new(None), span.in_pieces);
     follow(context, caller, checker, span, move |context, heights| {
         let (history, mut kept) = (context.sources.reader.history(), sent.lock());
@@ -92,7 +91,7 @@ fn part_of_message(history: &History, heights: RangeInclusive<Height>, sent: &mu
     let left = owed_bytes.checked_sub(steps.len() + certificate.len());
     sent.owed_bytes =
         left.filter(|&left| (left == 0) != commit.is_empty()).ok_or_else(|| stored::at_odds(first))?;
-    Ok((vec![[&bytes, &steps[..], certificate].concat().into()], reached))
+    Ok(([&bytes, &steps[..], certificate].concat().into(), reached))
 }
 
 /// Writes all of the next commit's message that comes before its steps, and returns the length of the rest.
@@ -127,7 +126,7 @@ fn pieces(
     heights: RangeInclusive<Height>,
     sent: &mut Sent,
     commits_max: usize,
-) -> Read<CommitReply, ReadError> {
+) -> Read<Vec<CommitReply>, ReadError> {
     let (mut replies, mut steps, mut room) = (Vec::new(), Vec::new(), PIECE_BYTES);
     let mut reached = Height(heights.start().0 - 1);
     let mut passages = history.passages_after(sent.point);

@@ -4,8 +4,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
-use switchyard_api::{BlockReply, Cause, Refusal, Span};
+use switchyard_api::{Cause, Refusal, Span};
 use switchyard_types::Height;
 
 use super::chain::block_reply;
@@ -15,6 +16,7 @@ use super::resumption::await_first_block;
 use super::turns::Source;
 use crate::Seat;
 use crate::context::Context;
+use crate::framed::Framed;
 use crate::outlet::{Outlet, Replies};
 use crate::room::Caller;
 use crate::stored::StoredBlock;
@@ -28,9 +30,9 @@ pub fn blocks(
     caller: Arc<Caller>,
     checker: Checker,
     span: Span,
-) -> Result<Replies<BlockReply>, Refusal> {
+) -> Result<Replies<Bytes>, Refusal> {
     follow(context, caller, checker, span, |context, heights| {
-        each_block(context, heights, |stored| Ok(Some(block_reply(stored))))
+        each_block(context, heights, |stored| Ok(Some(block_reply(stored)))).map(framed)
     })
 }
 
@@ -53,14 +55,18 @@ pub fn each_block<T: Message>(
     Ok((replies, blocks[0].finality.last.min(*heights.end())))
 }
 
-/// `read` is given the heights that remain. It returns replies for the first few, and the last that it covered.
-pub fn follow<T: Message + 'static>(
+pub fn framed((replies, last): (Vec<impl Message>, Height)) -> (Bytes, Height) {
+    (Framed::encode(&replies), last)
+}
+
+/// `read` is given the heights that remain. It returns [`framed`] replies for the first few, and the last that it covered.
+pub fn follow(
     context: &Arc<Context>,
     caller: Arc<Caller>,
     checker: Checker,
     span: Span,
-    read: impl Fn(&Context, RangeInclusive<Height>) -> Result<(Vec<T>, Height), Refusal> + Send + Sync + 'static,
-) -> Result<Replies<T>, Refusal> {
+    read: impl Fn(&Context, RangeInclusive<Height>) -> Result<(Bytes, Height), Refusal> + Send + Sync + 'static,
+) -> Result<Replies<Bytes>, Refusal> {
     let (mut next, until) = (Height(span.from_height.max(1)), Height(span.until_height.unwrap_or(u64::MAX)));
     if until.next() < next {
         return Err(context.refusal(Cause::Malformed, "the span ends before it starts"));
@@ -74,7 +80,7 @@ pub fn follow<T: Message + 'static>(
         (context.place_among(&context.turns.followers, &caller)?, context.clone(), Arc::new(read));
     // The call itself has waited for a proof.
     let mut proved = context.view.height();
-    let mut produce = async move |context: &Arc<Context>, outlet: Outlet<T>| {
+    let mut produce = async move |context: &Arc<Context>, outlet: Outlet<Bytes>| {
         await_first_block(context, &span).await?;
         while next <= until {
             context.view.reached(next).await;
@@ -85,10 +91,10 @@ pub fn follow<T: Message + 'static>(
             let read = read.clone();
             let (replies, last) =
                 context.read(Source::Follower, move |context| read(context, next..=until)).await?;
-            let held = outlet.caller.charge(replies.iter().map(T::encoded_len).sum());
+            let held = outlet.caller.charge(replies.len());
             context.turns.uplink.admit(held.bytes()).await;
             drop(held);
-            outlet.send(replies).await?;
+            outlet.send_framed(replies).await?;
             next = last.next();
         }
         Ok(())

@@ -14,7 +14,7 @@ use switchyard_types::{
     AccountId, Block, EffectKind, Entry, Header, Height, LineRef, Operation, ValidatorId,
 };
 
-use super::follow::{each_block, follow};
+use super::follow::{each_block, follow, framed};
 use super::freshness::Checker;
 use super::turns::Source;
 use crate::context::Context;
@@ -33,7 +33,7 @@ pub fn movements(
     caller: Arc<Caller>,
     checker: Checker,
     request: MovementsRequest,
-) -> Result<Replies<Movements>, Refusal> {
+) -> Result<Replies<Bytes>, Refusal> {
     let (holder, last_sent) = (holder_of(context, &request)?, Mutex::new(Instant::now()));
     follow(context, caller, checker, request.span.clone().unwrap_or_default(), move |context, heights| {
         let until = *heights.end();
@@ -48,7 +48,7 @@ pub fn movements(
             *last_sent = Instant::now();
         }
         replies.iter_mut().for_each(|reply| reply.newest_height = context.view.height().0);
-        Ok((replies, last))
+        Ok(framed((replies, last)))
     })
 }
 

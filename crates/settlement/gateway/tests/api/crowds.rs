@@ -76,7 +76,7 @@ async fn a_client_past_the_last_place_is_told_so_and_gets_that_of_an_idle_one() 
 }
 
 /// A self-signed certificate and its key.
-fn identity(subject: String) -> (String, String) {
+pub fn identity(subject: String) -> (String, String) {
     let (key, mut parameters) =
         (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap());
     parameters.distinguished_name.push(rcgen::DnType::CommonName, subject);
