@@ -96,6 +96,14 @@ impl Caller {
         Ok(())
     }
 
+    /// Whether it may pay from an account that the `other` lists.
+    pub fn may_pay_for(&self, other: &Self) -> bool {
+        let meets = |own: &RangeInclusive<u32>| {
+            other.rights.accounts.iter().any(|its| own.start() <= its.end() && its.start() <= own.end())
+        };
+        self.require_payer().is_ok() && self.rights.accounts.iter().any(meets)
+    }
+
     /// False once it has hung up or has cancelled the request.
     pub fn is_waiting(&self) -> bool {
         self.visit.as_ref().is_none_or(|visit| visit.is_awaited())

@@ -10,6 +10,8 @@
 //!    the index has reached that block. Whatever was signed before is then either in the index or dead.
 //! 4. Within a tenure, a key is [claimed](paying::claims) from before it is looked up until its line is in the index or dead.
 //!
+//! Only a [verdict](paying::verdict) tells a caller that nothing was paid.
+//!
 //! Its layers are, from the bottom: the crate of [messages](switchyard_iso20022); `database` and the server in `http`, which know
 //! no `Adapter`; `books`, which follows the chain; `paying`; and the two faces `json` and `iso`. The upper three share one `Adapter`.
 //!
@@ -20,6 +22,7 @@
 mod accounts;
 mod books;
 mod caller;
+mod clock;
 mod config;
 mod control;
 mod database;

@@ -89,7 +89,7 @@ macro_rules! require {
     ($condition:expr, $kind:ident, $($message:tt)*) => {
         let holds: bool = $condition;
         if !holds {
-            return Err($crate::problem::Kind::$kind.because(format_args!($($message)*)));
+            Err($crate::problem::Kind::$kind.because(format_args!($($message)*)))?;
         }
     };
 }

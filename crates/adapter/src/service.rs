@@ -21,6 +21,7 @@ use crate::books::index::Index;
 use crate::books::index_writer::IndexWriter;
 use crate::books::stretch::Archive;
 use crate::caller::Callers;
+use crate::clock::Clock;
 use crate::config::Config;
 use crate::database;
 use crate::http::{Certificate, Rooms, STOP_WAIT_MAX, Server, Shutdown};
@@ -32,9 +33,10 @@ use crate::paying::claims::Claims;
 use crate::paying::contest::Raises;
 use crate::paying::keys::KeySet;
 use crate::paying::readiness::Readiness;
+use crate::paying::requests::Requests;
 use crate::paying::sender::Sender;
 use crate::paying::tenure::Phase;
-use crate::problem::{Kind, Result};
+use crate::problem::{Kind, Problem, Result};
 
 /// For the databases, of which each thread may read each, and for the runtime.
 const OWN_FILES: usize = 192;
@@ -77,6 +79,8 @@ pub(crate) struct Adapter {
     pub keys: KeySet,
     pub accounts: Accounts,
     pub index: Index,
+    pub writer: Mutex<IndexWriter>,
+    pub clock: Clock,
     pub progress: watch::Sender<Progress>,
     pub coverage: watch::Sender<Coverage>,
     pub loose_ends: tokio::sync::Mutex<LooseEnds>,
@@ -86,6 +90,7 @@ pub(crate) struct Adapter {
     pub readiness: Readiness,
     pub phase: watch::Sender<Phase>,
     pub raises: Raises,
+    pub requests: Requests,
     pub claims: Claims,
     pub sender: Sender,
     pub answers: Answers,
@@ -101,7 +106,6 @@ pub struct Service {
     adapter: Arc<Adapter>,
     server: Server,
     pages: Option<Server>,
-    writer: IndexWriter,
     _lock: File,
 }
 
@@ -136,6 +140,7 @@ impl Service {
                 Phase::Starting
             }),
             raises: Raises::default(),
+            requests: Requests::default(),
             claims: Claims::default(),
             sender: Sender::open(&data, client.clone())?,
             answers: Answers::default(),
@@ -143,13 +148,15 @@ impl Service {
             iso: Iso::open(&config, &data, client.network().genesis.test.is_some())?,
             monitor: Monitor::new(Floors::load(&config)?),
             shutdown: Shutdown::default(),
+            writer: writer.into(),
+            clock: Clock::new(client.clone()),
             certificate,
             index,
             options,
             config,
             client,
         };
-        Ok(Self { adapter: Arc::new(adapter), server, pages, writer, _lock: lock })
+        Ok(Self { adapter: Arc::new(adapter), server, pages, _lock: lock })
     }
 
     pub fn url(&self) -> String {
@@ -162,7 +169,7 @@ impl Service {
 
     /// Once `stop` has come, it answers its open requests and returns.
     pub async fn run(self, stop: impl Future<Output = ()>) {
-        let (adapter, follower, rooms) = (self.adapter, self.writer, Rooms::default());
+        let (adapter, rooms) = (self.adapter, Rooms::default());
         let (validators, router) = (adapter.client.committee().size(), crate::http::router(adapter.clone()));
         let own_files = {
             // Banks enrol while it runs.
@@ -183,7 +190,7 @@ impl Service {
             sleep(STOP_WAIT_MAX).await;
         };
         tokio::select! {
-            ended = tokio::spawn(adapter.clone().follow(follower)) => match ended.expect("the follower has panicked") {},
+            ended = tokio::spawn(adapter.clone().follow()) => match ended.expect("the follower has panicked") {},
             never = adapter.keep_tenure() => match never {},
             never = adapter.keep_following_records() => match never {},
             never = adapter.clone().keep_inbox_whole() => match never {},
@@ -200,7 +207,10 @@ impl Service {
 
 impl Adapter {
     /// Gives `work` the time that a request may take.
-    pub async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn in_time<T, E: From<Problem>>(
+        &self,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
         let late = |_| Kind::Unknown.because("no result came in time. Send the same request again");
         tokio::time::timeout(self.options.timeout, work).await.map_err(late)?
     }

@@ -138,6 +138,11 @@ impl Terms {
         self.not_after.map(|(time, _)| time)
     }
 
+    /// Whether a block of this `time` is late enough to pay it.
+    pub fn has_begun(&self, time: Timestamp) -> bool {
+        self.not_before.is_none_or(|(start, _)| start <= time)
+    }
+
     pub fn require_met(&self, now: Timestamp, is_test_network: bool) -> Result<()> {
         require!(
             !self.is_test || is_test_network,

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_client::FeedBlock;
-use switchyard_types::HoldId;
+use switchyard_types::{HoldId, HoldState};
 use tokio::sync::watch;
 
 use super::booked::Booked;
@@ -26,13 +26,13 @@ impl Drop for Leaving<'_> {
 }
 
 impl Awaited {
-    /// The follower calls this before it writes the blocks, so that no payer waits for the index. It calls it again
-    /// afterwards, for those who have begun to wait meanwhile.
-    pub fn announce(&self, blocks: &[FeedBlock]) {
+    /// The follower announces accepts before it writes the blocks, so that no payer waits for the index. It announces all ends
+    /// afterwards, since a rejection counts only once it is stored.
+    pub fn announce(&self, blocks: &[FeedBlock], is_due: impl Fn(HoldState) -> bool) {
         for row in blocks.iter().flat_map(|block| &block.rows) {
             if let Some(waiting) = row.hold.and_then(|hold| self.0.lock().get(&hold).cloned())
                 && let booked = Booked::from(row.clone())
-                && booked.hold_end().is_some()
+                && booked.hold_end().is_some_and(&is_due)
             {
                 waiting.send_replace(Some(booked));
             }

@@ -156,8 +156,11 @@ impl Adapter {
     }
 
     pub fn still_reaches(&self, unread: Timestamp) -> bool {
-        let known = self.coverage.borrow();
-        known.unread <= unread && known.keys == Keys::Whole
+        self.unread_with_all_keys().is_some_and(|now| now <= unread)
+    }
+
+    pub fn unread_with_all_keys(&self) -> Option<Timestamp> {
+        Some(self.coverage.borrow()).filter(|known| known.keys == Keys::Whole).map(|known| known.unread)
     }
 
     /// It does not wait.

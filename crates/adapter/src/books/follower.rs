@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use switchyard_client::{Error, Feed, FeedBlock, Holder};
-use switchyard_types::{Generation, Height};
+use switchyard_types::{Generation, Height, HoldState};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -44,20 +44,20 @@ enum Stop {
 }
 
 impl Adapter {
-    pub async fn follow(self: Arc<Self>, writer: IndexWriter) -> Infallible {
-        let (writer, mut reported) = (Mutex::new(writer), None);
+    pub async fn follow(self: Arc<Self>) -> Infallible {
+        let (writer, mut reported) = (&self.writer, None);
         loop {
-            let Err(stop) = self.follow_generation(&writer).await;
+            let Err(stop) = self.follow_generation(writer).await;
             self.progress.send_if_modified(|progress| {
                 matches!(progress, Progress::At(..)).then(|| *progress = Progress::Checking).is_some()
             });
             let mended = match stop {
                 Stop::Recovery => Ok(()),
                 Stop::Network(Error::GivenUp { kept_height, kept_block, .. }) => {
-                    self.go_back(&writer, kept_height, kept_block).await
+                    self.go_back(writer, kept_height, kept_block).await
                 }
                 Stop::Network(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => {
-                    match self.move_on(&writer).await {
+                    match self.move_on(writer).await {
                         Ok(false) => Err(pruned.into()),
                         skipped => skipped.map(drop),
                     }
@@ -116,7 +116,7 @@ impl Adapter {
             sleep_until(due).await;
             due = Instant::now() + RUN_INTERVAL_MIN;
             let blocks = self.next_blocks(&mut feed, generation).await?;
-            self.awaited.announce(&blocks);
+            self.awaited.announce(&blocks, |end| matches!(end, HoldState::Accepted { .. }));
             self.raises.note(&blocks);
             let mut rows =
                 blocks.iter().flat_map(|block| &block.rows).filter(|_| self.client.is_institution());
@@ -124,7 +124,7 @@ impl Adapter {
                 self.accounts.note_opening(opening.height);
             }
             block_in_place(|| writer.lock().extend(&blocks)).map_err(Stop::Own)?;
-            self.awaited.announce(&blocks);
+            self.awaited.announce(&blocks, |_| true);
             self.count_outcomes(&blocks);
             if let Some(newest) = blocks.iter().rev().find_map(|block| block.rows.first()) {
                 self.coverage

@@ -1,5 +1,5 @@
 //! The member's lines of an unbroken range of blocks, by place, key, tag and hold. It can be made again from the chain, so
-//! its commits are not synced: a loss of power only takes it back to an earlier block.
+//! a loss of power may take it back to an earlier block. Only the commits of [rejections](super::rejections) are synced.
 
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -14,7 +14,8 @@ use super::booked::Booked;
 use super::index_writer::IndexWriter;
 use super::payment::Payment;
 use super::recall::KeyLife;
-use super::{retired, rollbacks};
+use super::rejections::{self, Synced};
+use super::{refused_names, retired, rollbacks};
 use crate::database::{self, Readers, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
@@ -83,7 +84,7 @@ pub(super) fn end_mark(tag: Tag) -> i64 {
     !mark(&tag.0)
 }
 
-pub struct Index(pub(super) Readers);
+pub struct Index(pub(super) Readers, pub(super) Synced);
 
 impl Index {
     pub fn open(
@@ -94,8 +95,12 @@ impl Index {
     ) -> Result<(Self, IndexWriter), FileError> {
         let (path, of_member) = (data.join("index.db"), format!("member {member} of network {network}"));
         let owner = institution.map_or(of_member.clone(), |bic| format!("institution {bic} at {of_member}"));
-        let mut database =
-            database::open(&path, SETTINGS, &[TABLES, retired::TABLES, rollbacks::TABLES].join(";"))?;
+        let mut database = database::open(
+            &path,
+            SETTINGS,
+            &[TABLES, retired::TABLES, rollbacks::TABLES, rejections::TABLES, refused_names::TABLES]
+                .join(";"),
+        )?;
         let found: String = database
             .write(|transaction| {
                 let begin = "INSERT INTO span SELECT ?, 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)";
@@ -112,7 +117,11 @@ impl Index {
         if found != owner {
             return Err(FileError::new(data, format!("it belongs to {found}, so give another --dir")));
         }
-        Ok((Self(database.readers()), IndexWriter::new(database, keeping)))
+        let index = Self(database.readers(), Synced::default());
+        // Opening a database syncs all that it holds.
+        index.1.note(index.span().map_err(|problem| FileError::new(&path, problem))?.tip.height);
+        let writer = IndexWriter::new(database, keeping, index.1.clone());
+        Ok((index, writer))
     }
 
     /// Fails if anybody else may have written the files.

@@ -10,6 +10,7 @@ use super::booked::Booked;
 use super::index::{OF_HOLD, end_mark, mark, place};
 use super::payment::Payment;
 use super::pruner::Pruner;
+use super::rejections::{Synced, has_rejection, remember_ends};
 use super::retired;
 use crate::database::{Ages, Database, decode};
 use crate::problem::Result;
@@ -21,24 +22,31 @@ const PRUNING_LEAD_LINES: usize = 1_000;
 pub struct IndexWriter {
     pub(super) database: Database,
     pruner: Pruner,
+    synced: Synced,
 }
 
 impl IndexWriter {
-    pub(super) fn new(database: Database, keeping: Duration) -> Self {
-        Self { database, pruner: Pruner::new(keeping) }
+    pub(super) fn new(database: Database, keeping: Duration, synced: Synced) -> Self {
+        Self { database, pruner: Pruner::new(keeping), synced }
     }
 
     /// Adds the next blocks, and drops some old ones.
     pub fn extend(&mut self, blocks: &[FeedBlock]) -> Result<()> {
         let last = blocks.last().expect("a feed gives at least one block");
-        Ok(self.database.write(|transaction| {
+        let change = |transaction: &Transaction| {
             let added = insert(transaction, blocks)?;
             self.pruner.ages.note(transaction, last.height.0 as i64)?;
             if let Some(newest) = blocks.iter().rev().find_map(|block| block.rows.first()) {
                 self.pruner.prune(transaction, newest.time, added + PRUNING_LEAD_LINES)?;
             }
             set_tip(transaction, last.height, &last.bookmark)
-        })?)
+        };
+        if !has_rejection(blocks) {
+            return Ok(self.database.write(change)?);
+        }
+        self.database.write_synced(change)?;
+        self.synced.note(last.height);
+        Ok(())
     }
 
     /// Drops the blocks after `kept`, which a `rollback` has given up. Unless it `is_sure`, earlier ones may be undone too.
@@ -49,7 +57,7 @@ impl IndexWriter {
         rollback: Option<Digest>,
         is_sure: bool,
     ) -> Result<()> {
-        Ok(self.database.write(|transaction| {
+        self.database.write_synced(|transaction| {
             if let Some(rollback) = rollback {
                 let values = [mark(&rollback.0), if is_sure { kept.0 as i64 } else { 0 }, kept.0 as i64];
                 // Retired lines do not show which were rejections, so their blocks count as unread.
@@ -61,7 +69,9 @@ impl IndexWriter {
             retired::go_back(transaction, kept)?;
             Ages::go_back(transaction, kept.0 as i64)?;
             set_tip(transaction, kept, bookmark)
-        })?)
+        })?;
+        self.synced.note(kept);
+        Ok(())
     }
 
     /// Retires all blocks up to the `last`, which is dated no later than `time`, and counts them as unread. Those that stand in
@@ -80,7 +90,7 @@ impl IndexWriter {
     /// Adds the `blocks` after `before` up to `base`, unless the index has another base by now.
     pub fn prepend(&mut self, before: &Header, base: Height, blocks: &[FeedBlock]) -> Result<()> {
         let unread = if before.height == Height(0) { Timestamp(0) } else { before.time };
-        Ok(self.database.write(|transaction| {
+        let change = |transaction: &Transaction| {
             if span(transaction)?.0 == base.0 as i64 {
                 insert(transaction, blocks)?;
                 transaction.execute("UPDATE span SET base = ?", [before.height.0 as i64])?;
@@ -88,7 +98,13 @@ impl IndexWriter {
                 transaction.execute("UPDATE unread SET base = ?, time = min(time, ?)", values)?;
             }
             Ok(())
-        })?)
+        };
+        if !has_rejection(blocks) {
+            return Ok(self.database.write(change)?);
+        }
+        let tip = self.database.write_synced(|transaction| change(transaction).and(span(transaction)))?.1;
+        self.synced.note(Height(tip as u64));
+        Ok(())
     }
 
     /// Adds the keys of the `blocks`, which are all that have any `after` one block and up to the `last`.
@@ -190,6 +206,7 @@ fn undo(transaction: &Transaction, kept: Height, last: Height) -> rusqlite::Resu
             remember.execute(params![key, encode(&payment)])?;
         }
     }
+    remember_ends(transaction, places)?;
     transaction.execute("DELETE FROM lines WHERE place >= ? AND place < ?", places)?;
     transaction
         .execute("DELETE FROM blocks WHERE height > ? AND height <= ?", [kept.0 as i64, last.0 as i64])

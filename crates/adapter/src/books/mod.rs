@@ -14,6 +14,8 @@ pub mod payment;
 pub mod proof;
 mod pruner;
 pub mod recall;
+pub mod refused_names;
+mod rejections;
 pub mod resolver;
 mod retired;
 mod rollbacks;

@@ -13,6 +13,9 @@ use crate::config::HISTORY;
 use crate::problem::Result;
 use crate::tag::Tag;
 
+/// ISO 20022's code for a payee that has not answered in time.
+pub const EXPIRED: [u8; 4] = *b"AB05";
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Payment {
     /// The payer's line.
@@ -40,7 +43,7 @@ impl From<HoldState> for State {
             HoldState::Open => Self::Held,
             HoldState::Accepted { amount } => Self::Settled { amount },
             HoldState::Rejected { reason } => Self::Rejected { cause: "rejected_by_payee", reason },
-            HoldState::Expired => Self::Rejected { cause: "expired", reason: *b"AB05" },
+            HoldState::Expired => Self::Rejected { cause: "expired", reason: EXPIRED },
         }
     }
 }

@@ -115,6 +115,16 @@ impl Database {
             transaction.commit().map(|()| result)
         })
     }
+
+    /// For a database that syncs only some commits. No reader sees this one until it is on the disk, with all before it.
+    pub fn write_synced<T>(
+        &mut self,
+        change: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
+    ) -> rusqlite::Result<T> {
+        self.connection.execute_batch("PRAGMA synchronous = FULL")?;
+        let written = self.write(change);
+        self.connection.execute_batch("PRAGMA synchronous = NORMAL").and(written)
+    }
 }
 
 pub fn damaged(path: &Path) -> impl Fn(rusqlite::Error) -> FileError {

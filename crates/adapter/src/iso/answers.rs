@@ -12,6 +12,7 @@ use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::paying::holds::{KnownHold, rejection};
+use crate::paying::unpaid::{Failure, Sought};
 use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 
@@ -19,13 +20,20 @@ use crate::service::Adapter;
 const UNSPECIFIED: &str = "MS03";
 
 impl Adapter {
-    pub(super) async fn take_answer(&self, caller: &Caller, mention: &Mention) -> Result<Status> {
+    pub(super) async fn take_answer(&self, caller: &Caller, mention: &Mention) -> Result<Status, Failure> {
         let answer = match &*mention.status {
             status if accepts(status) => HoldAnswer::Accept(None),
             "RJCT" => rejection(if mention.reason.is_empty() { UNSPECIFIED } else { &mention.reason })?,
-            _ => return Err(Kind::Malformed.because("an answer has the TxSts ACCP or RJCT")),
+            _ => Err(Kind::Malformed.because("an answer has the TxSts ACCP or RJCT"))?,
         };
-        self.require_met(&mention.terms)?;
+        if self
+            .require_met(&mention.terms)
+            .is_err_and(|its| matches!(its.kind, Kind::BadDate | Kind::TooLate))
+        {
+            self.clock.check().await?;
+        }
+        let terms = self.require_met(&mention.terms)?;
+        self.clock.await_block(|time| terms.has_begun(time)).await?;
         let is_awaited = matches!(mention.about, About::Unnamed | About::Instant);
         require!(
             is_awaited,
@@ -33,17 +41,21 @@ impl Adapter {
             "OrgnlMsgNmId must name a pacs.008, since no other message takes an answer"
         );
         self.await_records().await?;
-        let (booked, unit) = self.answered_hold(caller, mention).await?;
+        let look = || self.answered_hold(caller, mention);
+        let (booked, unit) = match look().await? {
+            Sought::Found(found) => found,
+            Sought::Lacking(_) => Box::pin(self.find_or_rule_out(None, look)).await?,
+        };
         if mention.ids.uetr.is_none() {
             self.require_no_namesake(caller, mention, &booked).await?;
         }
         let known = KnownHold::placed_by(&booked).expect("only holds are candidates");
-        let (state, is_new) = self.answer(caller, &known, answer).await?;
-        let is_repeat = !is_new && state == answer.end(known.hold.amount);
-        Ok(Status::of(state.into(), known.hold.amount, unit).repeated(is_repeat))
+        let (hold, is_new) = self.answer(caller, &known, answer).await?;
+        let is_repeat = !is_new && hold.state == answer.end(hold.amount);
+        Ok(Status::of(self.fate_of_hold(&hold).await?, hold.amount, unit).repeated(is_repeat))
     }
 
-    async fn answered_hold(&self, caller: &Caller, mention: &Mention) -> Result<(Booked, Unit)> {
+    async fn answered_hold(&self, caller: &Caller, mention: &Mention) -> Result<Sought<(Booked, Unit)>> {
         let (directory, identities) = (&self.iso.directory(), mention.identities(&self.iso.directory()));
         require!(!identities.is_empty(), Incomplete, "without OrgnlUETR, give OrgnlTxRef/DbtrAgt");
         self.hear_of_recoveries().await?;
@@ -104,10 +116,11 @@ impl Adapter {
             evidence.push(self.evidence(booked).await?);
         }
         let chosen = self.choose(mention, evidence).await?.map(|(evidence, unit)| (evidence.booked, unit));
-        chosen.ok_or_else(|| match is_used {
-            true => another_payment(),
-            false => mention.unknown(Kind::NotFound.because("no hold in your favour has this UETR")),
-        })
+        match chosen {
+            Some(chosen) => Ok(Sought::Found(chosen)),
+            None if is_used => Err(another_payment()),
+            None => Ok(Sought::Lacking(mention.unknown(self.never_came("hold in your favour")?))),
+        }
     }
 
     /// An answer by `TxId` may mean a payment that has a UETR too, and that therefore has another tag. That may be between any

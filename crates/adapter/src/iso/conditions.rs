@@ -1,6 +1,5 @@
 //! Holds a message's [`Terms`] against the clock, the directory and the books.
 
-use switchyard_client::now;
 use switchyard_iso20022::fault::Fault;
 use switchyard_iso20022::message::{Form, Instruction};
 use switchyard_iso20022::terms::Terms;
@@ -16,7 +15,7 @@ use crate::tag::Tag;
 impl Adapter {
     pub(super) fn require_met<'a>(&self, terms: &'a Result<Terms, Fault>) -> Result<&'a Terms> {
         let terms = terms.as_ref().map_err(Clone::clone)?;
-        terms.require_met(now(), self.client.network().genesis.test.is_some())?;
+        terms.require_met(self.clock.now(), self.client.network().genesis.test.is_some())?;
         Ok(terms)
     }
 
@@ -28,7 +27,7 @@ impl Adapter {
         }
         let lack = || Kind::Incomplete.because("AccptncDtTm is missing, or is no time");
         let end = terms.accepted.ok_or_else(lack)? + self.config.instant_life();
-        require!(now() <= end, TooLate, "the time that counts from AccptncDtTm has passed");
+        require!(self.clock.now() <= end, TooLate, "the time that counts from AccptncDtTm has passed");
         Ok(Some(terms.deadline().map_or(end, |deadline| deadline.min(end))))
     }
 

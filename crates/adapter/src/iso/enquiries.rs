@@ -2,10 +2,10 @@
 
 use futures_util::future::try_join_all;
 use switchyard_iso20022::mention::{About, Mention};
-use switchyard_types::AccountId;
+use switchyard_types::{AccountId, Height};
 
 use super::agreement::MentionAgreement;
-use super::keys::Identity;
+use super::keys::{Identity, IdsKeys};
 use super::parties::{Evidence, Party};
 use super::search::{CANDIDATES_MAX, MentionSearch, another_payment};
 use super::status::{Status, StatusOf};
@@ -14,6 +14,9 @@ use crate::books::index::Index;
 use crate::books::payment::{Payment, State};
 use crate::books::recall::KeyLife;
 use crate::caller::Caller;
+use crate::config::HISTORY_DAYS;
+use crate::paying::payments::never_sent;
+use crate::paying::unpaid::{Age, Failure, Question, Sought};
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 
@@ -30,7 +33,7 @@ struct Lines {
 }
 
 impl Adapter {
-    pub(super) async fn enquire(&self, caller: &Caller, mention: &Mention) -> Result<Status> {
+    pub(super) async fn enquire(&self, caller: &Caller, mention: &Mention) -> Result<Status, Failure> {
         let is_clear = mention.about != About::Unclear;
         require!(
             is_clear,
@@ -43,38 +46,72 @@ impl Adapter {
         let (payers, may_be_sent) = self.possible_payers(caller, mention).await?;
         let find = || self.mentioned_payment(caller, mention, &identities, may_be_sent);
         if let Some(payment) = find().await? {
-            return self.status_of(&payment).await;
+            return Ok(self.status_of(&payment).await?);
         }
-        let mut missing = Kind::NotFound.because("no payment with this UETR has come");
-        // Without `InstgAgt`, the caller may be passing on a payment of the debtor's agent that it names.
-        if may_be_sent || mention.sender.is_none() {
-            // It waits for a payment that is under way, and proves that no other adapter has one.
-            let life = mention.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
-            for identity in &identities {
-                match self.payment(caller, identity.key, &payers, life).await {
-                    Err(problem) if problem.kind == Kind::NotFound => missing = problem,
-                    // A payee needs no key to hear that nothing has come.
-                    Err(problem) if problem.kind == Kind::WrongKey && !may_be_sent => {}
-                    sent => {
-                        let height = sent?.first.height;
-                        require!(
-                            height > self.index.span()?.base,
-                            HistoryMissing,
-                            "a payment in block {height} has this UETR, but is too old to be compared. See your statement"
-                        );
-                    }
+        let look = |is_payer: bool| {
+            let (identities, payers) = (&identities, &payers);
+            async move {
+                if is_payer {
+                    self.require_comparable(mention, identities, payers).await?;
+                }
+                let doubt = self.doubt(caller, mention, identities, may_be_sent).await?;
+                match (find().await?, doubt) {
+                    (None, Some(doubt)) => Err(doubt),
+                    (found, _) if is_payer => Ok(Sought::or(found, mention.unknown(never_sent()))),
+                    (found, _) => Ok(Sought::or(found, mention.unknown(self.never_came("payment")?))),
                 }
             }
+        };
+        // Without `InstgAgt`, the caller may be passing on a payment of the debtor's agent that it names.
+        let is_payer = may_be_sent || mention.sender.is_none();
+        let keys = identities.iter().map(|its| its.key).chain([mention.ids.of_request()]).collect();
+        let question =
+            is_payer.then_some(Question { caller, keys, payers: &payers, age: Age::OfHolds(None) });
+        let payment = match self.find_or_rule_out(question, || look(is_payer)).await {
+            // A payee needs no key to hear that nothing has come.
+            Err(failure) if failure.problem().kind == Kind::WrongKey && !may_be_sent => {
+                Box::pin(self.find_or_rule_out(None, || look(false))).await?
+            }
+            payment => payment?,
+        };
+        Ok(self.status_of(&payment).await?)
+    }
+
+    /// Fails if the `payers` have used one of the keys in a block of which the index has kept only that.
+    async fn require_comparable(
+        &self,
+        mention: &Mention,
+        identities: &[Identity],
+        payers: &[AccountId],
+    ) -> Result<()> {
+        let life = mention.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
+        for identity in identities {
+            let found = self.find_sent(identity.key, life, |payer| payers.contains(&payer), |_| true).await?;
+            if let Some(height) = found.only()?.map(|sent| sent.first.height) {
+                require!(
+                    height > self.index.span()?.base,
+                    HistoryMissing,
+                    "a payment in block {height} has this UETR, but is too old to be compared. See your statement"
+                );
+            }
         }
-        let doubt = self.doubt(caller, mention, &identities, may_be_sent).await?;
-        let payment = find().await?.ok_or_else(|| doubt.unwrap_or(mention.unknown(missing)))?;
-        self.status_of(&payment).await
+        Ok(())
+    }
+
+    /// The index keeps no trace of what has come before its oldest line.
+    pub(super) fn never_came(&self, what: &str) -> Result<Problem> {
+        let since = match self.index.span()?.base {
+            Height(0) => String::new(),
+            base => format!(
+                " since block {base}, which is at least {HISTORY_DAYS} days old. For an earlier one, see your statements"
+            ),
+        };
+        Ok(Kind::NotFound.because(format!("no {what} with this UETR has come{since}")))
     }
 
     pub(super) async fn status_of(&self, payment: &Payment) -> Result<Status> {
-        let transfer = &payment.first.line.transfer;
-        Ok(Status::of(payment.state(), transfer.amount, self.unit_of(transfer).await?)
-            .decided_by(payment.last()))
+        let (transfer, fate) = (&payment.first.line.transfer, self.fate(payment).await?);
+        Ok(Status::of(fate, transfer.amount, self.unit_of(transfer).await?).decided_by(payment.last()))
     }
 
     async fn mentioned_payment(

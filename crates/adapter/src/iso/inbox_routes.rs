@@ -86,7 +86,7 @@ pub async fn get_inbox(
     let inbox_messages = loop {
         let earlier = inbox.page(&caller, cursor, deadline).await?;
         // Only the network can say that no recovery has undone them.
-        adapter.in_time(async { Ok(Box::pin(client.latest_header()).await?) }).await?;
+        adapter.in_time(async { Result::<_>::Ok(Box::pin(client.latest_header()).await?) }).await?;
         // Messages that have come meanwhile need no further proof, unless they may be of a generation that began after this one.
         let (later, present) =
             (inbox.page(&caller, cursor, Instant::now()).await?, client.generation().mark());

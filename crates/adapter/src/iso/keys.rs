@@ -33,6 +33,11 @@ pub impl Ids {
         self.uetr.unwrap_or_else(|| Tag::derive("switchyard adapter 1 transaction", &parts))
     }
 
+    /// What [open requests](crate::paying::requests) with these ids share, whichever bank a directory takes for their payer.
+    fn of_request(&self) -> Tag {
+        self.tag_under("")
+    }
+
     /// The tags that a payment from `payer` may have. The first is that of its permanent id, if it is listed.
     fn tags(&self, directory: &Directory, payer: &str) -> Vec<Tag> {
         let bics = || directory.bearers(payer).into_iter().flat_map(|bank| &bank.history.bics);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use switchyard_client::{Confirmation, now};
+use switchyard_client::Confirmation;
 use switchyard_iso20022::message::{Form, Instruction};
 use switchyard_iso20022::summary::Summary;
 use switchyard_types::{AccountId, Digest, Line, Operation, Timestamp, Transfer, encode};
@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use super::courier::Courier;
 use super::incoming::{Delivery, Redelivery};
-use super::keys::{Identity, SummaryKeys};
+use super::keys::{Identity, IdsKeys, SummaryKeys};
 use super::outbox::Sent;
 use super::repeats::Precedents;
 use super::status::Status;
@@ -26,6 +26,8 @@ use crate::money::Unit;
 use crate::monitor::Stage;
 use crate::paying::claims::Subject;
 use crate::paying::payments::{Conditions, Paid};
+use crate::paying::requests::OpenRequest;
+use crate::paying::unpaid::{Age, Failure, Question, Sought};
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 
@@ -36,6 +38,12 @@ const UNDELIVERED: &str =
 
 #[easy_ext::ext(InstructionLine)]
 pub impl Instruction {
+    /// Whether a block of this `time` is late enough to pay it.
+    fn has_begun(&self, time: Timestamp) -> bool {
+        self.date.is_none_or(|date| date.start <= time)
+            && self.terms.as_ref().is_ok_and(|terms| terms.has_begun(time))
+    }
+
     /// The line that pays it. The payee's adapter works that out too, and compares it with the receipt's.
     fn line(
         &self,
@@ -56,51 +64,82 @@ impl Adapter {
     /// Pays, has the message delivered, and waits for any hold to end. A repeat does what is left of that.
     pub(super) async fn instruct(
         self: &Arc<Self>,
-        caller: &Caller,
+        (caller, open): (&Caller, OpenRequest),
         instruction: &Instruction,
-    ) -> Result<Status> {
+    ) -> Result<Status, Failure> {
         self.await_records().await?;
         let directory = self.iso.directory();
         let mut paid = self.pay_for(caller, instruction).await;
-        if paid.as_ref().is_err_and(|its| its.kind.is_refusal())
-            && self.has_newer_directory(&directory).await?
+        if let Err(refusal) = &paid
+            && refusal.kind.is_refusal()
         {
-            paid = Box::pin(self.pay_for(caller, instruction)).await;
+            // A refusal must rest on neither this machine's clock nor old records.
+            let is_timed = matches!(refusal.kind, Kind::BadDate | Kind::TooLate);
+            let clock = if is_timed { self.clock.check().await } else { Ok(()) };
+            if let Err(problem) = clock {
+                paid = self.paid_or_unused(caller, instruction).await?.ok_or(problem);
+            } else if self.has_newer_directory(&directory).await? || is_timed {
+                paid = Box::pin(self.pay_for(caller, instruction)).await;
+            }
         }
+        drop(open);
         match paid {
-            Err(problem) if problem.kind.is_refusal() => self.refuse(caller, instruction, problem).await,
-            paid => self.see_through(instruction, paid?).await,
+            Err(problem) if problem.kind.is_refusal() => {
+                Box::pin(self.refuse(caller, instruction, problem)).await
+            }
+            paid => Ok(self.see_through(instruction, paid?).await?),
         }
     }
 
-    /// Gives the `refusal`, unless this very message has been paid, as it may have been under an earlier directory or release.
+    /// Gives the `refusal`, unless this very message has been paid, as it may have been under an earlier directory or release,
+    /// or by another adapter.
     pub(super) async fn refuse(
         &self,
         caller: &Caller,
         instruction: &Instruction,
         refusal: Problem,
-    ) -> Result<Status> {
-        let is_known = self.await_precedents(instruction).await;
-        let precedents = self.read_fresh(|index| self.precedents(index, instruction)).await?;
-        match self.earlier_payment(caller, instruction, &precedents).await? {
-            Some(payment) => {
-                self.see_through(instruction, Paid { payment, is_repeat: true, receipt: None }).await
-            }
-            None => {
-                is_known?;
-                require!(
-                    instruction.ids.uetr.is_some() || !self.iso.directory().is_empty(),
-                    Unknown,
-                    "the adapter has no directory.toml and knows no institution, so it cannot look a TxId up"
-                );
-                for other in self.other_payments(instruction, &precedents).await? {
-                    if !other.is_rejected() {
-                        self.require_other_message(instruction, &other.first).await?;
-                    }
+    ) -> Result<Status, Failure> {
+        self.await_records().await?;
+        let (directory, mut payers) = (self.iso.directory(), Vec::new());
+        if let Ok(payer) = directory.account(&instruction.payer, &instruction.currency) {
+            payers.extend(self.find_own(caller, payer).await?.map(|_| payer));
+        }
+        let identities = instruction.identities(&directory);
+        let keys = identities.iter().map(|its| its.key).chain([instruction.ids.of_request()]).collect();
+        let look = || async {
+            let is_known = self.require_days_of(instruction).await;
+            match self.paid_or_unused(caller, instruction).await {
+                Ok(Some(paid)) => Ok(Sought::Found(paid)),
+                Err(problem) if !problem.kind.is_refusal() => is_known.and(Err(problem)),
+                lack => {
+                    let is_same = instruction.identities(&self.iso.directory()) == identities;
+                    require!(is_same, Unknown, "the directory has changed. Send the message again");
+                    is_known.map(|()| Sought::Lacking(lack.err().unwrap_or_else(|| refusal.clone())))
                 }
-                Err(refusal)
+            }
+        };
+        let question = Question { caller, keys, payers: &payers, age: Age::FiveDays };
+        let paid = self.find_or_rule_out(Some(question), look).await?;
+        Ok(self.see_through(instruction, paid).await?)
+    }
+
+    /// None only if no line that the index has can be this message's.
+    async fn paid_or_unused(&self, caller: &Caller, instruction: &Instruction) -> Result<Option<Paid>> {
+        let precedents = self.read_fresh(|index| self.precedents(index, instruction)).await?;
+        if let Some(payment) = self.earlier_payment(caller, instruction, &precedents).await? {
+            return Ok(Some(Paid { payment, is_repeat: true, receipt: None }));
+        }
+        require!(
+            instruction.ids.uetr.is_some() || !self.iso.directory().is_empty(),
+            Unknown,
+            "the adapter has no directory.toml and knows no institution, so it cannot look a TxId up"
+        );
+        for other in self.other_payments(instruction, &precedents).await? {
+            if !other.is_rejected() {
+                self.require_other_message(instruction, &other.first).await?;
             }
         }
+        Ok(None)
     }
 
     /// Waits until the index has every payment that the message can have made, at this adapter or any other.
@@ -117,7 +156,7 @@ impl Adapter {
     /// Pays unless the message has been paid.
     async fn pay_for(self: &Arc<Self>, caller: &Caller, instruction: &Instruction) -> Result<Paid> {
         let (directory, Summary { payer, currency, .. }) = (&self.iso.directory(), &instruction.summary);
-        let is_due = instruction.date.is_none_or(|date| date.start <= now());
+        let is_due = instruction.date.is_none_or(|date| date.start <= self.clock.now());
         require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
         self.require_payable(instruction)?;
         let unit = self.unit_named(caller, directory.account(payer, currency)?, currency).await?;
@@ -169,8 +208,9 @@ impl Adapter {
             _ => (instruction.new_identity(directory, is_version_5)?, None),
         };
         let not_after = self.deadline_of(instruction)?;
-        let until = self.client.id_time() + self.config.instant_life();
-        let until = not_after.map_or(until, |deadline| deadline.min(until));
+        self.clock.await_block(|time| instruction.has_begun(time)).await?;
+        let hold_life = self.config.instant_life();
+        let until = self.clock.now() + hold_life;
         if let Some((tag, accounts)) = identity.original.zip(original) {
             self.require_original_amount(instruction, tag, accounts, unit)?;
         }
@@ -180,9 +220,9 @@ impl Adapter {
         self.keep_copy(instruction, &line, salt, self.client.id_time(), true).await?;
         let life = instruction.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
         let mark = Some(self.iso.mark(instruction, line.transfer.from, is_version_5));
-        let paid = self
-            .pay_if(caller, &line, unit, life, Conditions { original, mark, not_after, is_unused: is_judged })
-            .await?;
+        let conditions =
+            Conditions { original, mark, not_after, hold_life: Some(hold_life), is_unused: is_judged };
+        let paid = self.pay_if(caller, &line, unit, life, conditions).await?;
         if instruction.ids.uetr.is_none() && !is_version_5 && !paid.is_repeat {
             // If this fails, the copy only counts for less.
             self.keep_copy(instruction, &line, salt, paid.payment.first.time, true).await.ok();

@@ -24,7 +24,7 @@ use super::courier::{
     DELIVERY_PATH, DELIVERY_TYPE, KEY_CHECK_PATH, MIRROR_PATH, NOTICE_PATH, RECALL_PATH, RECALLED_PATH,
     REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
 };
-use super::keys::{Twin, twins};
+use super::keys::{IdsKeys, Twin, twins};
 use super::notices::routes as notices;
 use super::old_peers::{BICS_PATH, OWNERSHIP_PATH};
 use super::recall::Copy;
@@ -33,6 +33,8 @@ use super::{camt, inbox_routes, mirror};
 use crate::caller::Caller;
 use crate::http::{BodyRule, Error, Farewell, Holder, Path, Query, Routes, Shared, Visit};
 use crate::json::{Following, Period};
+use crate::paying::requests::OpenRequest;
+use crate::paying::unpaid::Failure;
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -78,21 +80,29 @@ pub fn routes() -> Routes {
     ),
 )]
 async fn send_message(State(adapter): Shared, caller: Caller, request: Request) -> Response {
+    let open = adapter.requests.open_unread(&caller);
     let body = match MESSAGE.read(request).await {
         Ok(body) => Bytes::from_owner(body),
-        Err(problem) => return reject_whole(&Origin::default(), problem),
+        Err(problem) => return unread(&Origin::default(), problem),
     };
     let (origin, mut message) = match adapter.iso.for_callers.decode(body.clone(), Rules::Present).await {
         (origin, Ok(message)) => (origin, message),
-        (origin, Err(problem)) => return refuse_message(&adapter, &caller, body, origin, problem).await,
+        (origin, Err(problem)) => {
+            drop(open);
+            return refuse_message(&adapter, &caller, body, origin, problem).await;
+        }
     };
-    drop(body);
+    let parts = match &message {
+        Message::Payments(all) => Vec::from_iter(all.iter().map(|one| open.part(one.ids.of_request()))),
+        _ => Vec::new(),
+    };
+    drop((body, open));
     if let Message::Answers(all) = &mut message {
         // Two answers that contradict each other may name one bank in two ways.
         if all.len() > 1
             && let Err(problem) = adapter.in_time(adapter.await_records()).await
         {
-            return reject_whole(&origin, problem);
+            return unread(&origin, problem);
         }
         let directory = adapter.iso.directory();
         refuse_disputed(all, |name| directory.bank(name).ok().map(|bank| &*bank.bic));
@@ -105,15 +115,15 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
             caller.charge(all.iter().map(Instruction::own_bytes).sum());
             let twins = twins(&all, &adapter.iso.directory());
             all.into_iter()
-                .zip(twins)
-                .map(|(one, twin)| spawn(pay(adapter.clone(), caller.clone(), one, twin)))
+                .zip(parts.into_iter().zip(twins))
+                .map(|(one, (open, twin))| spawn(pay(adapter.clone(), (caller.clone(), open), one, twin)))
                 .collect()
         }
         Message::Notice(notice) => {
             let sent = spawn(async move { adapter.in_time(adapter.send_notice(&caller, &notice)).await });
             return match sent.await.expect("a task has panicked") {
                 Ok(is_delivered) => (XML, notices::acknowledgement(&origin, is_delivered)).into_response(),
-                Err(problem) => reject_whole(&origin, problem),
+                Err(problem) => fail_whole(&origin, problem.kind, &Status::of_failed_notice(problem)),
             };
         }
         Message::Enquiries(all) | Message::Answers(all) => all
@@ -128,8 +138,12 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
     (XML, farewell, status::report(&origin, &group, &transactions)).into_response()
 }
 
-fn reject_whole(origin: &Origin, problem: Problem) -> Response {
-    let (kind, report) = (problem.kind, status::report(origin, &Status::of_unpaid(problem), &[]));
+fn unread(origin: &Origin, problem: Problem) -> Response {
+    fail_whole(origin, problem.kind, &Status::of_unread(origin, problem))
+}
+
+fn fail_whole(origin: &Origin, kind: Kind, status: &Status) -> Response {
+    let report = status::report(origin, status, &[]);
     (kind.status_code(), Extension(kind), kind.is_passive().then_some(Extension(Farewell)), XML, report)
         .into_response()
 }
@@ -144,13 +158,16 @@ async fn refuse_message(
 ) -> Response {
     let (origin, all) = match adapter.iso.for_refused.decode(body, Rules::Earlier).await {
         (origin, Ok(Message::Payments(all))) => (origin, all),
-        _ => return reject_whole(&origin, fault),
+        _ => return unread(&origin, fault),
     };
     caller.charge(all.iter().map(Instruction::own_bytes).sum());
-    let statuses =
+    let mut statuses =
         join_all(all.iter().map(|one| adapter.in_time(adapter.refuse(caller, one, fault.clone())))).await;
-    if statuses.iter().all(|status| status.as_ref().is_err_and(|problem| problem.kind.is_refusal())) {
-        return reject_whole(&origin, fault);
+    if statuses.iter().all(|status| matches!(status, Err(Failure::Unpaid(_))))
+        && let Some(Err(Failure::Unpaid(unpaid))) = statuses.pop()
+    {
+        let (kind, unpaid) = (fault.kind, Failure::Unpaid(unpaid.because(fault)));
+        return fail_whole(&origin, kind, &Status::of_failed_payment(unpaid));
     }
     let transactions =
         Vec::from_iter(all.into_iter().zip(statuses).map(|(one, status)| reported(one, status)));
@@ -159,23 +176,28 @@ async fn refuse_message(
 
 async fn pay(
     adapter: Arc<Adapter>,
-    caller: Caller,
+    (caller, open): (Caller, OpenRequest),
     instruction: Instruction,
     twin: Option<Twin>,
 ) -> Transaction {
     let taken = || Kind::Conflict.because("an earlier transaction of the message has the same UETR or TxId");
     let status = match twin {
-        None => adapter.in_time(adapter.instruct(&caller, &instruction)).await,
-        Some(Twin::Different) => adapter.in_time(adapter.refuse(&caller, &instruction, taken())).await,
-        Some(Twin::Identical) => Err(taken()),
+        None => adapter.in_time(adapter.instruct((&caller, open), &instruction)).await,
+        Some(twin) => {
+            drop(open);
+            match twin {
+                Twin::Different => adapter.in_time(adapter.refuse(&caller, &instruction, taken())).await,
+                Twin::Identical => Err(adapter.rule_out_duplicate(taken())),
+            }
+        }
     };
-    let outcome = status.as_ref().map_or_else(|problem| problem.kind.name(), Status::outcome);
+    let outcome = status.as_ref().map_or_else(|failure| failure.problem().kind.name(), Status::outcome);
     caller.visit().inspect(|visit| adapter.monitor.requests.count(visit, "transaction".into(), outcome));
     reported(instruction, status)
 }
 
-fn reported(instruction: Instruction, status: Result<Status>) -> Transaction {
-    let status = status.unwrap_or_else(Status::of_unpaid);
+fn reported(instruction: Instruction, status: Result<Status, Failure>) -> Transaction {
+    let status = status.unwrap_or_else(Status::of_failed_payment);
     let mut ids = instruction.summary.ids;
     if let Form::Return(id) = instruction.summary.form {
         ids.transaction = id;
@@ -185,14 +207,16 @@ fn reported(instruction: Instruction, status: Result<Status>) -> Transaction {
 
 async fn follow_up(adapter: Arc<Adapter>, caller: Caller, mention: Mention, is_answer: bool) -> Transaction {
     let status = match is_answer {
-        true => adapter.in_time(adapter.take_answer(&caller, &mention)).await,
-        false => adapter.in_time(adapter.enquire(&caller, &mention)).await,
+        true => adapter
+            .in_time(adapter.take_answer(&caller, &mention))
+            .await
+            .unwrap_or_else(Status::of_failed_answer),
+        false => adapter
+            .in_time(adapter.enquire(&caller, &mention))
+            .await
+            .unwrap_or_else(Status::of_failed_enquiry),
     };
-    Transaction {
-        origin: mention.origin,
-        ids: mention.ids,
-        status: status.unwrap_or_else(Status::of_failed_request),
-    }
+    Transaction { origin: mention.origin, ids: mention.ids, status }
 }
 
 pub(super) async fn from_peer<T: BorshDeserialize>(rule: &'static BodyRule, request: Request) -> Result<T> {

@@ -2,24 +2,29 @@
 
 pub use switchyard_iso20022::status::*;
 
+use switchyard_iso20022::mention::About;
+use switchyard_iso20022::message::Origin;
+
 use crate::books::booked::Booked;
-use crate::books::payment::State;
 use crate::money::Unit;
+use crate::paying::unpaid::{Failure, Fate, Rejection};
 use crate::problem::Problem;
+
+const UNREAD: &str =
+    "This gives no status of the message's transactions. Any that you have sent before may have been paid.";
 
 #[easy_ext::ext(StatusOf)]
 pub impl Status {
     /// Of a payment of the amount `asked`.
-    fn of(state: State, asked: u64, unit: Unit) -> Self {
-        let (code, amount, reason, note) = match state {
-            State::Settled { amount } if amount == asked => ("ACSC", amount, String::new(), None),
-            State::Settled { amount } => {
+    fn of(fate: Fate, asked: u64, unit: Unit) -> Self {
+        let (code, amount, reason, note) = match fate {
+            Fate::Settled { amount } if amount == asked => ("ACSC", amount, String::new(), None),
+            Fate::Settled { amount } => {
                 ("ACWC", amount, String::new(), Some("The payee has accepted only this amount."))
             }
-            State::Held => {
-                ("PDNG", asked, String::new(), Some("The amount is held until the payee answers."))
-            }
-            State::Rejected { cause, reason } => {
+            Fate::Held => ("PDNG", asked, String::new(), Some("The amount is held until the payee answers.")),
+            Fate::Rejected(unpaid) => {
+                let Rejection { cause, reason } = unpaid.into_reason();
                 ("RJCT", asked, reason.escape_ascii().to_string(), Some(cause))
             }
         };
@@ -38,18 +43,37 @@ pub impl Status {
     }
 
     /// Of a payment's own message that has come to no result.
-    fn of_unpaid(problem: Problem) -> Self {
-        Self {
-            code: if problem.kind.is_refusal() { "RJCT" } else { "PDNG" },
-            ..Self::of_failed_request(problem)
-        }
+    fn of_failed_payment(failure: Failure) -> Self {
+        let code = if matches!(failure, Failure::Unpaid(_)) { "RJCT" } else { "PDNG" };
+        failed(code, failure.into_problem())
     }
 
-    fn of_failed_request(Problem { kind, message, .. }: Problem) -> Self {
-        Self {
-            reason: kind.reason().into(),
-            notes: vec![format!("{}: {message}", kind.name())],
-            ..Self::default()
-        }
+    /// No status tells a payee that its hold stays as it was.
+    fn of_failed_answer(failure: Failure) -> Self {
+        failed(if failure.problem().kind.is_refusal() { "" } else { "PDNG" }, failure.into_problem())
     }
+
+    fn of_failed_enquiry(failure: Failure) -> Self {
+        failed("", failure.into_problem())
+    }
+
+    /// Of a message whose transactions have not been read. Only one that cannot pay may be called rejected.
+    fn of_unread(origin: &Origin, problem: Problem) -> Self {
+        if About::of(&origin.name) == About::Unclear || !problem.kind.is_refusal() {
+            return Self::of_failed_notice(problem);
+        }
+        let mut status = failed("", problem);
+        status.notes.push(UNREAD.into());
+        status
+    }
+
+    /// Of a message that moves no money.
+    fn of_failed_notice(problem: Problem) -> Self {
+        failed(if problem.kind.is_refusal() { "RJCT" } else { "PDNG" }, problem)
+    }
+}
+
+fn failed(code: &'static str, Problem { kind, message, .. }: Problem) -> Status {
+    let notes = vec![format!("{}: {message}", kind.name())];
+    Status { code, reason: kind.reason().into(), notes, ..Status::default() }
 }

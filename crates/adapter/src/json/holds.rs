@@ -11,6 +11,7 @@ use crate::caller::Caller;
 use crate::http::{Error, Json, Path, Shared};
 use crate::money::Unit;
 use crate::paying::holds::KnownHold;
+use crate::paying::unpaid::{Failure, Fate};
 use crate::problem::{Kind, Result};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -35,10 +36,10 @@ pub struct Hold {
 }
 
 impl Hold {
-    fn of(known: KnownHold, unit: Unit, repeat: bool) -> Self {
+    fn of(known: KnownHold, fate: Fate, unit: Unit, repeat: bool) -> Self {
         let (deadline, KnownHold { hold, line }) = (known.deadline(), known);
         Self {
-            verdict: Verdict::of(hold.state.into(), unit),
+            verdict: Verdict::of(fate, unit),
             repeat,
             hold: hold.id.to_string(),
             from: hold.payer.0,
@@ -77,9 +78,17 @@ fn parse_id(text: &str) -> Result<HoldId> {
     (status = 200, description = "The hold, whatever its status is", body = Hold),
     (status = "default", description = "No result", body = Error),
 ))]
-pub async fn get_hold(State(adapter): Shared, caller: Caller, Path(id): Path<String>) -> Result<Json<Hold>> {
-    let (known, unit) = adapter.in_time(adapter.hold(&caller, parse_id(&id)?)).await?;
-    Ok(Json(Hold::of(known, unit, true)))
+pub async fn get_hold(
+    State(adapter): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+) -> Result<Json<Hold>, Failure> {
+    let show = async {
+        let (known, unit) = adapter.hold(&caller, parse_id(&id)?).await?;
+        let fate = adapter.fate_of_hold(&known.hold).await?;
+        Ok(Json(Hold::of(known, fate, unit, true)))
+    };
+    adapter.in_time(show).await
 }
 
 /// Accept a hold in your favour.
@@ -96,7 +105,7 @@ pub async fn accept_hold(
     caller: Caller,
     Path(id): Path<String>,
     Json(Acceptance { amount }): Json<Acceptance>,
-) -> Result<(StatusCode, Json<Hold>)> {
+) -> Result<(StatusCode, Json<Hold>), Failure> {
     let accept = |unit: Unit| Ok(HoldAnswer::Accept(amount.map(|amount| unit.parse(&amount)).transpose()?));
     adapter.in_time(answer(&adapter, &caller, &id, accept)).await
 }
@@ -115,7 +124,7 @@ pub async fn reject_hold(
     caller: Caller,
     Path(id): Path<String>,
     Json(Rejection { reason }): Json<Rejection>,
-) -> Result<(StatusCode, Json<Hold>)> {
+) -> Result<(StatusCode, Json<Hold>), Failure> {
     adapter.in_time(answer(&adapter, &caller, &id, |_| crate::paying::holds::rejection(&reason))).await
 }
 
@@ -124,15 +133,16 @@ async fn answer(
     caller: &Caller,
     id: &str,
     read: impl FnOnce(Unit) -> Result<HoldAnswer>,
-) -> Result<(StatusCode, Json<Hold>)> {
+) -> Result<(StatusCode, Json<Hold>), Failure> {
     let (mut known, unit) = adapter.hold_to_answer(caller, parse_id(id)?).await?;
     let answer = read(unit)?;
-    let (state, is_new) = adapter.answer(caller, &known, answer).await?;
-    known.hold.state = state;
-    let status = if state == answer.end(known.hold.amount) {
+    let (ended, is_new) = adapter.answer(caller, &known, answer).await?;
+    let fate = adapter.fate_of_hold(&ended).await?;
+    known.hold.state = ended.state;
+    let status = if ended.state == answer.end(known.hold.amount) {
         StatusCode::OK
     } else {
         StatusCode::UNPROCESSABLE_ENTITY
     };
-    Ok((status, Json(Hold::of(known, unit, !is_new))))
+    Ok((status, Json(Hold::of(known, fate, unit, !is_new))))
 }

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use switchyard_types::limits::HOLD_LIFE_MAX;
+use switchyard_types::limits::{HOLD_LIFE_MAX, REFERENCE_BYTES_MAX};
 use switchyard_types::{AccountId, CurrencyId, Line, Operation, Transfer};
 use utoipa::{IntoParams, ToSchema};
 
@@ -12,7 +12,10 @@ use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::http::{Error, Json, Path, Query, Shared};
 use crate::money::Unit;
+use crate::paying::payments::Paid;
+use crate::paying::unpaid::{Failure, Fate, Rejection};
 use crate::problem::{Kind, Result, require};
+use crate::service::Adapter;
 use crate::tag::Tag;
 use crate::time;
 
@@ -60,20 +63,28 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub fn of(state: books::State, unit: Unit) -> Self {
+    pub fn of(fate: Fate, unit: Unit) -> Self {
         let held = Self { status: Status::Held, settled_amount: None, cause: None, reason: None };
-        match state {
-            books::State::Held => held,
-            books::State::Settled { amount } => {
+        match fate {
+            Fate::Held => held,
+            Fate::Settled { amount } => {
                 Self { status: Status::Settled, settled_amount: Some(unit.show(amount)), ..held }
             }
-            books::State::Rejected { cause, reason } => Self {
-                status: Status::Rejected,
-                cause: Some(cause),
-                reason: Some(reason.escape_ascii().to_string()),
-                ..held
-            },
+            Fate::Rejected(unpaid) => {
+                let Rejection { cause, reason } = unpaid.into_reason();
+                Self {
+                    status: Status::Rejected,
+                    cause: Some(cause),
+                    reason: Some(reason.escape_ascii().to_string()),
+                    ..held
+                }
+            }
         }
+    }
+
+    /// For a request that has asked for money to move.
+    pub fn status_code(&self) -> StatusCode {
+        if self.status == Status::Rejected { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK }
     }
 }
 
@@ -105,11 +116,11 @@ pub struct Payment {
 }
 
 impl Payment {
-    fn of(payment: books::Payment, unit: Unit, repeat: bool) -> Self {
+    fn of(payment: &books::Payment, fate: Fate, unit: Unit, repeat: bool) -> Self {
         let (Line { transfer, detail }, last, hold) =
             (&payment.first.line, payment.last(), payment.first.placed_hold());
         Self {
-            verdict: Verdict::of(payment.state(), unit),
+            verdict: Verdict::of(fate, unit),
             repeat,
             from: transfer.from.0,
             to: transfer.to.0,
@@ -141,12 +152,18 @@ pub async fn pay(
     State(adapter): Shared,
     caller: Caller,
     Path(key): Path<String>,
-    Json(order): Json<PaymentOrder>,
-) -> Result<(StatusCode, Json<Payment>)> {
+    request: Request,
+) -> Result<(StatusCode, Json<Payment>), Failure> {
+    let key = Tag::of_key(&key)?;
+    let open = adapter.requests.open(key);
+    let Json(order) = Json::<PaymentOrder>::from_request(request, &()).await?;
     let (from, to, reference) =
         (AccountId(order.from), AccountId(order.to), order.reference.unwrap_or_default());
     require!(!reference.contains(char::is_control), Malformed, "a reference has no control characters");
-    let operation = match order.hold_seconds.map(|seconds| Duration::from_secs(seconds.into())) {
+    let is_short = reference.len() <= REFERENCE_BYTES_MAX;
+    require!(is_short, Malformed, "a reference has at most {REFERENCE_BYTES_MAX} bytes");
+    let hold_life = order.hold_seconds.map(|seconds| Duration::from_secs(seconds.into()));
+    let operation = match hold_life {
         Some(life) => {
             require!(order.returns.is_none(), Malformed, "a return cannot be a hold");
             require!(
@@ -154,12 +171,11 @@ pub async fn pay(
                 Malformed,
                 "a hold lasts from a second to 31 days"
             );
-            Operation::Hold { until: adapter.client.id_time() + life }
+            Operation::Hold { until: adapter.clock.now() + life }
         }
         None => Operation::Pay,
     };
-    let detail =
-        Tag::of_key(&key)?.stamp(order.returns.as_deref().map(Tag::of_key).transpose()?, None, operation);
+    let detail = key.stamp(order.returns.as_deref().map(Tag::of_key).transpose()?, None, operation);
     let pay = async {
         let unit = match adapter.unit_named(&caller, from, &order.currency).await {
             // It may repeat a request from before the money got its name. `pay` refuses it otherwise.
@@ -174,12 +190,11 @@ pub async fn pay(
         };
         let line =
             Line { transfer: Transfer { from, to, amount: unit.parse(&order.amount)?, reference }, detail };
-        let paid = adapter.pay(&caller, &line, unit, KeyLife::ForGood).await?;
-        Ok(Payment::of(paid.payment, unit, paid.is_repeat))
+        let Paid { payment, is_repeat, .. } = adapter.pay((&caller, open), &line, unit, hold_life).await?;
+        Ok::<_, Failure>(Payment::of(&payment, adapter.fate(&payment).await?, unit, is_repeat))
     };
     let payment = adapter.in_time(pay).await?;
-    let is_rejected = payment.verdict.status == Status::Rejected;
-    Ok((if is_rejected { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK }, Json(payment)))
+    Ok((payment.verdict.status_code(), Json(payment)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -204,22 +219,26 @@ pub async fn get_payment(
     caller: Caller,
     Path(key): Path<String>,
     Query(Payer { from }): Query<Payer>,
-) -> Result<Json<Payment>> {
+) -> Result<Json<Payment>, Failure> {
     let key = Tag::of_key(&key)?;
-    let find = async {
-        let Some(from) = from.map(AccountId) else {
-            let advice = "no payment has this key yet. To learn whether one is on its way, add ?from=ACCOUNT";
-            let found =
-                adapter.find_sent(key, KeyLife::ForGood, |payer| caller.lists(payer), |_| true).await?;
-            return match found.only()? {
-                Some(payment) => Ok(payment),
-                None => adapter.require_five_days().await.and(Err(Kind::Incomplete.because(advice))),
-            };
+    let show = async {
+        let payment = match from.map(AccountId) {
+            Some(from) => {
+                adapter.own(&caller, from).await?;
+                adapter.payment(&caller, key, from).await?
+            }
+            None => payment_of_any_payer(&adapter, &caller, key).await?,
         };
-        adapter.own(&caller, from).await?;
-        adapter.payment(&caller, key, &[from], KeyLife::ForGood).await
+        let unit = adapter.unit(adapter.own(&caller, payment.payer()).await?.currency).await?;
+        Ok(Json(Payment::of(&payment, adapter.fate(&payment).await?, unit, true)))
     };
-    let payment = adapter.in_time(find).await?;
-    let unit = adapter.unit(adapter.own(&caller, payment.first.line.transfer.from).await?.currency).await?;
-    Ok(Json(Payment::of(payment, unit, true)))
+    adapter.in_time(show).await
+}
+
+async fn payment_of_any_payer(adapter: &Adapter, caller: &Caller, key: Tag) -> Result<books::Payment> {
+    let advice = "no payment has this key yet. To learn whether one is on its way, add ?from=ACCOUNT";
+    match adapter.find_sent(key, KeyLife::ForGood, |payer| caller.lists(payer), |_| true).await?.only()? {
+        Some(payment) => Ok(payment),
+        None => adapter.require_five_days().await.and(Err(Kind::Incomplete.because(advice))),
+    }
 }

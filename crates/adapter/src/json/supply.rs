@@ -1,19 +1,19 @@
-//! Issuing and redeeming. The ledger takes those only under a name, and itself sees to it that a name counts once. So they need
-//! nothing of the index, and share their names with the commands `issue` and `redeem`.
+//! The routes that issue and redeem.
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use switchyard_client::{Cause, Job, LineResult};
 use switchyard_types::limits::{NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
-use switchyard_types::{AccountId, Action, Line, LineDetail, Operation, Outcome, Transfer};
+use switchyard_types::{AccountId, Line, LineDetail, Operation, Transfer};
 use utoipa::ToSchema;
 
 use super::payments::Verdict;
-use crate::books::payment;
+use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::http::{Error, Json, Path, Shared};
-use crate::problem::{Kind, Result, require};
+use crate::paying::supply::Supplied;
+use crate::paying::unpaid::Failure;
+use crate::problem::{Result, require};
 use crate::service::Adapter;
 use crate::time;
 
@@ -43,7 +43,7 @@ pub struct SupplyChange {
     time: String,
 }
 
-type Answer = Result<(StatusCode, Json<SupplyChange>)>;
+type Answer = Result<(StatusCode, Json<SupplyChange>), Failure>;
 
 /// Create money for an account, exactly once.
 ///
@@ -108,36 +108,16 @@ async fn change(
         Malformed,
         "a reference has at most {REFERENCE_BYTES_MAX} bytes, and no control characters"
     );
-    adapter.require_active()?;
     let (from, to) = (AccountId(order.issuer), AccountId(order.to.unwrap_or(order.issuer)));
     let unit = adapter.unit_named(caller, from, &order.currency).await?;
     let amount = unit.parse(&order.amount)?;
     let detail = LineDetail { operation, linked: false, tag: None, digest: None, is_return: false };
-    let job = Job::of(
-        name,
-        Action::of_lines(vec![Line { transfer: Transfer { from, to, amount, reference }, detail }]),
-    );
-    adapter.accounts.forget_key(from);
-    let (key, _) = adapter.key_for(caller, from).await?;
-    let made =
-        Box::pin(adapter.client.pay(&*adapter.keys.get(key).signer, &job)).await.map_err(
-            |error| match error {
-                _ if error.is_refusal(Cause::Conflict) => Kind::Conflict.because(error),
-                _ if error.is_refusal(Cause::Paused) => Kind::Paused.because(error),
-                _ => Kind::Unknown.because(error),
-            },
-        )?;
-    let LineResult { outcome, height, index, time, scope, repeat, .. } = made.results[0];
-    require!(outcome != Outcome::Paused, Paused, "since a rollback, it waits until the members have resumed");
-    if !outcome.is_success() {
-        let is_retried = Box::pin(adapter.client.name_family(job.label(), scope)).await?.is_retried();
-        require!(
-            !is_retried,
-            Conflict,
-            "it was refused, and a command has tried it again with --retry, which may have settled"
-        );
-    }
-    let verdict = Verdict::of(payment::State::of(outcome, amount), unit);
-    let status = if outcome.is_success() { StatusCode::OK } else { StatusCode::UNPROCESSABLE_ENTITY };
-    Ok((status, Json(SupplyChange { verdict, repeat, height: height.0, index, time: time::show(time) })))
+    let line = Line { transfer: Transfer { from, to, amount, reference }, detail };
+    let Supplied { booked: Booked { height, index, time, .. }, fate, is_repeat } =
+        adapter.supply(caller, &name, line, unit).await?;
+    let (verdict, time) = (Verdict::of(fate, unit), time::show(time));
+    Ok((
+        verdict.status_code(),
+        Json(SupplyChange { verdict, repeat: is_repeat, height: height.0, index, time }),
+    ))
 }

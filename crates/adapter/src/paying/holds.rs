@@ -5,6 +5,7 @@ use switchyard_types::{Height, HoldId, HoldState, Line, Operation, Outcome, Time
 
 use crate::books::booked::Booked;
 use crate::books::index::Index;
+use crate::books::payment::EXPIRED;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::problem::{Kind, Result, require};
@@ -97,57 +98,77 @@ impl Adapter {
         Ok((known, self.unit(own.currency).await?))
     }
 
-    /// Gives the state in which the hold has ended, which need not be that of `answer`, and whether this call has ended it.
+    /// Gives the hold as it has ended, which need not be as `answer` says, and whether this call has ended it.
     pub async fn answer(
         &self,
         caller: &Caller,
         known: &KnownHold,
         answer: HoldAnswer,
-    ) -> Result<(HoldState, bool)> {
+    ) -> Result<(Hold, bool)> {
         let Hold { id, payee, amount, state, .. } = known.hold;
         caller.require_payer()?;
-        let (key, _) = self.key_for(caller, payee).await?;
+        self.own(caller, payee).await?;
         let fits = !matches!(answer, HoldAnswer::Accept(Some(part)) if part > amount);
         require!(fits, ExceedsOriginal, "no more than the held amount can be accepted");
-        let latest = || async { Box::pin(self.hold(caller, id)).await.map(|(known, _)| known.hold.state) };
+        let latest = || async { Box::pin(self.hold(caller, id)).await.map(|(known, _)| known.hold) };
         if state != HoldState::Open
             && let ended = latest().await?
-            && ended != HoldState::Open
+            && ended.state != HoldState::Open
         {
             return Ok((ended, false));
         }
-        let shared = match known.line.clone() {
-            Some(placed) => self.answer_with_others(key, answer.line(id, placed)).await,
-            None => None,
+        // A rollback may have opened the hold again, after its payer had been told that it paid nothing.
+        let answer = match self.index.unpaid_end(id)? {
+            Some(HoldState::Rejected { reason }) => HoldAnswer::Reject(reason),
+            Some(_) => HoldAnswer::Reject(EXPIRED),
+            None => answer,
         };
-        let answered = match shared {
-            Some(outcome) => Ok((outcome, true)),
-            None => {
-                self.accounts.forget_key(payee);
-                let (key, _) = self.key_for(caller, payee).await?;
-                Box::pin(self.client.answer_hold(&*self.keys.get(key).signer, id, known.line.clone(), answer))
-                    .await
-                    .map(|alone| (alone.outcome, !alone.repeat))
-            }
-        };
+        let answered = self.send_answer(caller, known, answer).await;
         if let Ok((outcome, is_new)) = answered
             && outcome.is_success()
         {
-            return Ok((answer.end(amount), is_new));
+            return Ok((Hold { state: answer.end(amount), ..known.hold }, is_new));
         }
         self.accounts.forget_key(payee);
-        match (latest().await?, answered.map(|(outcome, _)| outcome)) {
-            (HoldState::Open, Ok(Outcome::DeadlinePassed)) => Ok((HoldState::Expired, false)),
-            (HoldState::Open, Ok(Outcome::Frozen)) => {
-                Err(Kind::Frozen.because("the payer or the payee is frozen"))
+        let hold = latest().await?;
+        match answered.map(|(outcome, _)| outcome) {
+            _ if hold.state != HoldState::Open => Ok((hold, false)),
+            Ok(Outcome::DeadlinePassed) => {
+                let end = self.await_end(id).await?;
+                Ok((Hold { state: end.hold_end().expect("it is an end"), ..hold }, false))
             }
-            (HoldState::Open, Ok(Outcome::Paused)) => Err(Kind::Paused.because(
-"since a rollback, it waits until the payer's and the payee's members and the currency's issuer have resumed")),
-            (HoldState::Open, outcome) => {
-                Err(Kind::Unknown.because(format!("the ledger says {}", outcome?.name())))
-            }
-            (ended, _) => Ok((ended, false)),
+            Ok(Outcome::Frozen) => Err(Kind::Frozen.because("the payer or the payee is frozen")),
+            Ok(Outcome::Paused) => Err(Kind::Paused.because(
+                "since a rollback, it waits until the payer's and the payee's members and the currency's issuer have resumed",
+            )),
+            Ok(outcome) => Err(Kind::Unknown.because(format!("the ledger says {}", outcome.name()))),
+            // Another adapter may have the key, and this very answer on its way.
+            Err(problem) if problem.kind == Kind::Forbidden => Err(Kind::WrongKey.because(problem)),
+            Err(problem) if problem.kind.is_refusal() => Err(Kind::Unknown.because(problem)),
+            Err(problem) => Err(problem),
         }
+    }
+
+    /// Also says whether this call has had the line included.
+    async fn send_answer(
+        &self,
+        caller: &Caller,
+        known: &KnownHold,
+        answer: HoldAnswer,
+    ) -> Result<(Outcome, bool)> {
+        let Hold { id, payee, .. } = known.hold;
+        let (key, _) = self.key_for(caller, payee).await?;
+        if let Some(placed) = known.line.clone()
+            && let Some(outcome) = self.answer_with_others(key, answer.line(id, placed)).await
+        {
+            return Ok((outcome, true));
+        }
+        self.accounts.forget_key(payee);
+        let (key, _) = self.key_for(caller, payee).await?;
+        let alone =
+            Box::pin(self.client.answer_hold(&*self.keys.get(key).signer, id, known.line.clone(), answer))
+                .await?;
+        Ok((alone.outcome, !alone.repeat))
     }
 }
 

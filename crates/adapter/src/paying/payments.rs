@@ -1,16 +1,18 @@
 //! Paying once under a key.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use switchyard_client::{Confirmation, Proofs};
-use switchyard_types::limits::REFERENCE_BYTES_MAX;
-use switchyard_types::{AccountId, Action, Line, Outcome, Timestamp, Transfer};
+use switchyard_client::Confirmation;
+use switchyard_types::{AccountId, Action, Line, Operation, Outcome, Timestamp, Transfer};
 
 use super::claims::Subject;
 use super::keys::KeyNumber;
 use super::mark::Mark;
+use super::requests::OpenRequest;
 use super::sender::Included;
 use super::tenure::Tenure;
+use super::unpaid::{Age, Failure, Question, Sought};
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::payment::Payment;
@@ -19,7 +21,7 @@ use crate::books::resolver::Found;
 use crate::caller::Caller;
 use crate::config::HISTORY_DAYS;
 use crate::money::Unit;
-use crate::problem::{Kind, Result, require};
+use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
 
@@ -39,6 +41,8 @@ pub struct Conditions<'a> {
     pub mark: Option<Mark>,
     /// No block that is dated later may hold the line.
     pub not_after: Option<Timestamp>,
+    /// A hold lasts for so long from its signing, but not beyond `not_after`.
+    pub hold_life: Option<Duration>,
     /// It is asked during the tenure that signs the line, when the index has all that other adapters have paid.
     pub is_unused: &'a (dyn Fn() -> Result<bool> + Sync),
 }
@@ -48,21 +52,33 @@ impl Adapter {
     /// that of its payer.
     pub async fn pay(
         self: &Arc<Self>,
-        caller: &Caller,
+        (caller, request): (&Caller, OpenRequest),
         line: &Line,
         unit: Unit,
-        life: KeyLife,
-    ) -> Result<Paid> {
-        self.pay_if(
+        hold_life: Option<Duration>,
+    ) -> Result<Paid, Failure> {
+        let (key, life) = (Tag::key_of(&line.detail).expect("the line has been stamped"), KeyLife::ForGood);
+        let conditions =
+            Conditions { original: None, mark: None, not_after: None, hold_life, is_unused: &|| Ok(true) };
+        let paid = self.pay_if(caller, line, unit, life, conditions).await;
+        drop(request);
+        let refusal = match paid {
+            // A conflict shows the key to be used up on the chain.
+            Err(problem) if problem.kind.is_refusal() && problem.kind != Kind::Conflict => problem,
+            paid => return Ok(paid?),
+        };
+        let question = Question {
             caller,
-            line,
-            unit,
-            life,
-            Conditions { original: None, mark: None, not_after: None, is_unused: &|| Ok(true) },
-        )
-        .await
+            keys: vec![key],
+            payers: &[line.transfer.from],
+            age: Age::OfHolds(Some(line)),
+        };
+        let look = || async { Ok(Sought::or(self.earlier(caller, key, life, line).await?, refusal.clone())) };
+        let payment = Box::pin(self.find_or_rule_out(Some(question), look)).await?;
+        Ok(Paid { payment, is_repeat: true, receipt: None })
     }
 
+    /// As [`Self::pay`], but a refusal speaks only for this call.
     pub async fn pay_if(
         self: &Arc<Self>,
         caller: &Caller,
@@ -71,8 +87,6 @@ impl Adapter {
         life: KeyLife,
         conditions: Conditions<'_>,
     ) -> Result<Paid> {
-        let is_short = line.transfer.reference.len() <= REFERENCE_BYTES_MAX;
-        require!(is_short, Malformed, "a reference has at most {REFERENCE_BYTES_MAX} bytes");
         let key = Tag::key_of(&line.detail).expect("the line has been stamped");
         let mut signings = Vec::new();
         loop {
@@ -101,11 +115,7 @@ impl Adapter {
             if !self.still_reaches(unread) {
                 continue;
             }
-            match caller.require_may_pay(unit.decimal(line.transfer.amount), unit) {
-                // A successor with other limits may have made this very payment.
-                Err(_) if !self.lasts(&tenure, Some(signing_key)).await? => continue,
-                verdict => verdict?,
-            }
+            caller.require_may_pay(unit.decimal(line.transfer.amount), unit)?;
             require!(
                 (conditions.is_unused)()?,
                 Unknown,
@@ -114,13 +124,15 @@ impl Adapter {
             if let Some(original) = line.detail.tag.filter(|_| line.detail.is_return).map(Tag) {
                 claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
                 self.outlast_strays(original).await?;
-                match self.require_returnable(original, conditions.original, &line.transfer, unit).await {
-                    // A successor may have made this very return.
-                    Err(_) if !self.lasts(&tenure, Some(signing_key)).await? => continue,
-                    verdict => verdict?,
-                }
+                self.require_returnable(original, conditions.original, &line.transfer, unit).await?;
             }
-            let is_in_time = conditions.not_after.is_none_or(|deadline| self.client.id_time() <= deadline);
+            let (now, mut line) = (self.clock.now(), line.clone());
+            if let (Operation::Hold { until }, Some(life)) =
+                (&mut line.detail.operation, conditions.hold_life)
+            {
+                *until = conditions.not_after.map_or(now + life, |deadline| deadline.min(now + life));
+            }
+            let is_in_time = conditions.not_after.is_none_or(|deadline| now <= deadline);
             require!(is_in_time, TooLate, "its time limit has passed");
             // A caller that has given up may have been told since that no payment is on its way.
             require!(
@@ -129,7 +141,7 @@ impl Adapter {
                 "the request's connection was closed before it was signed"
             );
             if let Some(Included { booked, receipt }) = self
-                .send(caller, (tenure, signing_key), line.clone(), &conditions, claims, &mut signings)
+                .send(caller, (tenure, signing_key), (line.clone(), now), &conditions, claims, &mut signings)
                 .await?
             {
                 if booked.outcome == Outcome::Paused {
@@ -146,7 +158,7 @@ impl Adapter {
     }
 
     /// What it takes to pay from an account. The index then has all that any other adapter has paid from it.
-    async fn licence(
+    pub(super) async fn licence(
         &self,
         caller: &Caller,
         from: AccountId,
@@ -214,72 +226,17 @@ impl Adapter {
         Ok(())
     }
 
-    /// The caller's payment under `key`. It is not found only if no adapter has one under way from any of `payers`.
-    pub async fn payment(
-        &self,
-        caller: &Caller,
-        key: Tag,
-        payers: &[AccountId],
-        life: KeyLife,
-    ) -> Result<Payment> {
-        let found = self.sent_payment(caller, key, payers, life).await?;
-        found.only()?.ok_or_else(|| {
-            Kind::NotFound.because(format!(
-                "no payment of the last {HISTORY_DAYS} days has this key or UETR, and none is on its way"
-            ))
-        })
-    }
-
-    /// What the caller has paid from `payers` under `key`. It finds none only if no adapter has one under way.
-    async fn sent_payment(
-        &self,
-        caller: &Caller,
-        key: Tag,
-        payers: &[AccountId],
-        life: KeyLife,
-    ) -> Result<Found> {
-        let is_asked = |payer| payers.contains(&payer) && caller.lists(payer);
-        loop {
-            drop(self.claims.take(Subject::Key(key)).await?);
-            let alone = async {
-                if self.is_used(key, life, is_asked).await? {
-                    return Result::<_>::Ok(None);
-                }
-                self.outlast_strays(key).await?;
-                let Some(tenure) = self.pays_alone_from(payers).await? else { return Ok(None) };
-                Ok(Some((tenure, self.require_history(payers, None).await?)))
-            };
-            let alone = alone.await;
-            if let found @ (Found::One(_) | Found::Several(_)) =
-                self.find_sent(key, life, is_asked, |_| true).await?
-            {
-                return Ok(found);
-            }
-            // A request may have come during those reads.
-            let _claim = self.claims.take(Subject::Key(key)).await?;
-            if !self.is_used(key, life, is_asked).await?
-                && alone?.is_some_and(|(tenure, unread)| !tenure.has_ended() && self.still_reaches(unread))
-                && !self.sender.strays.has(key)
-            {
-                return Ok(Found::None);
-            }
+    /// The caller's payment from `payer` under `key`.
+    pub async fn payment(&self, caller: &Caller, key: Tag, payer: AccountId) -> Result<Payment, Failure> {
+        let find =
+            || async { self.find_sent(key, KeyLife::ForGood, |its| its == payer, |_| true).await?.only() };
+        if self.is_used(key, KeyLife::ForGood, |its| its == payer).await?
+            && let Some(payment) = find().await?
+        {
+            return Ok(payment);
         }
-    }
-
-    /// Proves that each account has a key whose fence shuts out all other adapters. None if the tenure has ended.
-    async fn pays_alone_from(&self, payers: &[AccountId]) -> Result<Option<Arc<Tenure>>> {
-        let tenure = self.tenure().await?;
-        for id in payers {
-            tenure.require_a_fence()?;
-            let (_, account) = Box::pin(self.client.latest_account(*id, Proofs::Checked)).await?;
-            let unlisted =
-                || Kind::WrongKey.because(format!("only an adapter with the key of account {id} can tell"));
-            let key = self.keys.find(&account.key).ok_or_else(unlisted)?;
-            if !self.is_fenced(&tenure, key, *id).await? || !self.lasts(&tenure, Some(key)).await? {
-                return Ok(None);
-            }
-        }
-        Ok(Some(tenure))
+        let question = Question { caller, keys: vec![key], payers: &[payer], age: Age::OfHolds(None) };
+        self.find_or_rule_out(Some(question), || async { Ok(Sought::or(find().await?, never_sent())) }).await
     }
 
     /// By the index as it is, which may lack the newest blocks.
@@ -333,6 +290,12 @@ impl Adapter {
         require!(!is_taken, Conflict, "another payment has this key or UETR, so this one was not made");
         Ok(same)
     }
+}
+
+pub fn never_sent() -> Problem {
+    Kind::NotFound.because(format!(
+        "no payment of the last {HISTORY_DAYS} days has this key or UETR, and none is on its way"
+    ))
 }
 
 /// A repeat of a hold has a later deadline, and the first one stands.

@@ -12,6 +12,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rusqlite::Transaction;
 use switchyard_client::{Cause, Client, Confirmation, Error, FileError, Movement};
+use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::{Action, Line, Submission, SubmissionId, Terms, Timestamp, encode};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -57,6 +58,8 @@ struct Order {
     tenure: Arc<Tenure>,
     key: KeyNumber,
     line: Line,
+    /// The time from which its deadline has been counted.
+    dated: Timestamp,
     mark: Option<Mark>,
     not_after: Option<Timestamp>,
     claims: Vec<Claim>,
@@ -136,7 +139,7 @@ impl Adapter {
         self: &Arc<Self>,
         caller: &Caller,
         (tenure, key): (Arc<Tenure>, KeyNumber),
-        line: Line,
+        (line, dated): (Line, Timestamp),
         &Conditions { mark, not_after, .. }: &Conditions<'_>,
         claims: Vec<Claim>,
         signings: &mut Vec<SubmissionId>,
@@ -149,6 +152,7 @@ impl Adapter {
             tenure,
             key,
             line,
+            dated,
             mark,
             not_after,
             claims,
@@ -170,7 +174,9 @@ fn sign_all(
     lines_max: &mut HashMap<KeyNumber, usize>,
     marked: &mut Count,
 ) -> (Vec<Submission>, Vec<Vec<Order>>) {
-    orders.retain(|order| !order.tenure.has_ended());
+    // If the clock has been set back since a line was dated, its request dates it again.
+    let latest = orders[0].adapter.client.id_time() + ID_LATE_MAX;
+    orders.retain(|order| !order.tenure.has_ended() && order.dated <= latest);
     // The sort is stable, so an account's lines with one mark keep the order of their requests.
     orders.sort_by_key(|order| (order.key, order.mark, order.not_after));
     let (mut orders, mut signed) = (VecDeque::from(orders), (Vec::new(), Vec::new()));

@@ -112,6 +112,14 @@ impl Adapter {
         }
     }
 
+    /// It does not wait.
+    pub fn running_tenure(&self) -> Option<Arc<Tenure>> {
+        match &*self.phase.borrow() {
+            Phase::Paying(tenure) if !tenure.has_ended() => Some(tenure.clone()),
+            _ => None,
+        }
+    }
+
     /// Whether version 5 is active. It then waits for fences that shut out all adapters of release 0.8.0, which would take
     /// the digests of that version for those of other messages.
     pub async fn has_left_0_8_behind(&self) -> Result<bool> {
@@ -236,6 +244,7 @@ impl Adapter {
             never = self.keep_looking_for_a_successor(tenure) => match never {},
             never = self.keep_trying_devices(tenure) => match never {},
             never = self.keep_checking(tenure) => match never {},
+            never = self.clock.keep_checking() => match never {},
         }
     }
 
@@ -301,6 +310,8 @@ impl Adapter {
         let (height, fences, institutions) = self.read_standing().await?;
         // The earlier adapter may have paid from an account that it has just been given.
         self.look_for_records().await?;
+        // The raises have just made a block, from which the network's time counts until the first check.
+        self.clock.note_fresh_block();
         let has_begun = contest.wins(&fences)
             && self.reach(generation, height).await?
             && self.client.generation() == generation;
