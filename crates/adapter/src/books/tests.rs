@@ -296,3 +296,22 @@ fn a_late_return_of_a_dropped_payment_leaves_a_later_one_with_its_tag_alone() {
     let left = books.index.returnable(KEY, AccountId(0), AccountId(1), &[]).unwrap();
     assert_eq!(left, Some(100), "the return has counted against the second payment");
 }
+
+#[test]
+fn a_commit_is_synced_if_it_has_a_rejection() {
+    let mut books = Books::new();
+    let is_synced = |books: &Books, first: &Booked| {
+        books.index.has_synced(&books.index.complete(first.clone()).unwrap()).unwrap()
+    };
+    let settled = books.add(0, line(OTHER, 0, 1), Outcome::Settled);
+    let held = books.hold(0, Tag([3; 16]));
+    assert!(!is_synced(&books, &settled));
+    let rejected = books.add(0, line(KEY, 0, 1), Outcome::InsufficientFunds);
+    assert!(is_synced(&books, &rejected));
+    books.release(0, held.clone());
+    assert!(is_synced(&books, &held));
+
+    books.writer.go_back(held.height, &Digest::ZERO.into(), None, true).unwrap();
+    assert!(is_synced(&books, &rejected));
+    assert_eq!(books.index.unpaid_end(held.hold.unwrap()), Ok(Some(HoldState::Expired)));
+}

@@ -80,3 +80,22 @@ impl Adapter {
         Ok(made.map_err(problem_of)?.results[0])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_that_was_never_sent_says_why() {
+        let refused = |cause| Error::Refused { cause, detail: String::new() };
+        let errors = [
+            Error::Device { detail: String::new(), may_pass: true },
+            refused(Cause::OutOfNames),
+            refused(Cause::Conflict),
+        ];
+        assert_eq!(
+            errors.map(|error| problem_of(error).kind),
+            [Kind::Device, Kind::Unavailable, Kind::Conflict]
+        );
+    }
+}

@@ -2,7 +2,7 @@
 
 #[allow(dead_code, reason = "the payers' tests use the rest")]
 #[path = "../paying/adapter/iso_banks/mod.rs"]
-mod iso_banks;
+pub mod iso_banks;
 #[path = "../paying/adapter/messages.rs"]
 pub mod messages;
 #[allow(dead_code, reason = "the payers' tests use the rest")]
@@ -181,7 +181,7 @@ fn messages_and_currencies_that_a_rollback_has_undone_are_forgotten_and_a_pause_
     expect(&send(&a, &message("028", 2)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
     expect(&send(&b, &message("004", 1)), &rejected("NOOR"));
     assert_eq!(inbox_messages(&b), 1);
-    expect(&send(&b, &message("002", 1)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>paused");
+    expect(&send(&b, &message("002", 1)), "PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>paused");
     expect(&send(&b, &message("002", 2)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
     for (kind, number) in [("008", 2), ("009", 3)] {
         expect(

@@ -1,6 +1,7 @@
 //! The operators' commands, on real processes.
 
 mod adapter;
+mod adapter_verdicts;
 mod audit;
 mod banks;
 mod bench;

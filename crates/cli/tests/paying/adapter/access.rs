@@ -54,7 +54,7 @@ fn a_caller_reaches_only_its_own_accounts_and_a_web_page_none() {
         ["x", "y", "z"].map(|name| bank.trusting(certificate.der()).with("authorization", &bearer(name)));
     stranger.pay("k", &order(40, 3, "1")).fails(401, "unauthenticated");
     stranger.get("/v1/feed").fails(401, "unauthenticated");
-    x.pay("rekeyed", &order(8, 1, "1")).fails(403, "forbidden");
+    x.pay("rekeyed", &order(8, 1, "1")).fails(503, "wrong_key");
     folder.run(&format!("account rekey 8 --member 0 --public-key {key}")).done();
     x.pay("rekeyed", &order(8, 1, "1")).json(200);
 

@@ -287,7 +287,7 @@ fn it_is_rejected(banks: &Banks) {
     for ((from, to, reason), number) in cases.into_iter().zip(20..) {
         expect(&send(&banks.a, &message("008", number).replace(from, to)), &rejected(reason));
     }
-    expect(&send(&banks.a, "<nonsense"), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>FF01<");
+    expect(&send(&banks.a, "<nonsense"), "</OrgnlMsgNmId><StsRsnInf><Rsn><Cd>FF01<");
 
     // The payee's adapter rejects this one itself, or its bank's answer could mean either hold.
     let tag = "--tag 5b0e7c1a-3d42-4f6e-9a10-000000000030";

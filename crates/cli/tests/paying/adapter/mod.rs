@@ -32,6 +32,7 @@ mod standby;
 mod status;
 mod strangers;
 mod upgrade;
+mod verdicts;
 
 use switchyard_harness::testnet::Spec;
 use switchyard_types::FaultModel;

@@ -1,0 +1,62 @@
+//! What an adapter has called unpaid stays so after a rollback.
+
+use serde_json::json;
+
+use crate::adapter::iso_banks::*;
+use crate::adapter::messages::{expect, rejected, send};
+use crate::adapter::service::Adapter;
+use crate::fixture::Net;
+use crate::given_up::{ALL, Doomed};
+
+#[test]
+fn a_rejected_issue_stays_rejected_and_none_is_made_while_the_gap_is_open() {
+    let mut doomed = Doomed::of(Net::start(1000));
+    doomed.run("currency now --code EUR --issuer 2 --existing-money").done();
+    let issuer = doomed.run("currency list").done()["currencies"][0]["issuer"].take();
+    doomed.back_up(&doomed.pay(2)["height"]);
+    let start = |doomed: &Doomed| {
+        Adapter::start(
+            doomed.net.folder.command("adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100"),
+        )
+    };
+    let order = |amount: &str| json!({"issuer": issuer, "to": 9, "amount": amount, "currency": "EUR"});
+    let adapter = start(&doomed);
+    doomed.run("account freeze 9 --member 1").done();
+    assert_eq!(adapter.put("/v1/issues/first", &order("5.00")).json(422)["cause"], "frozen");
+    doomed.run("account unfreeze 9 --member 1").done();
+    adapter.put("/v1/issues/second", &order("5.00")).json(200);
+    drop(adapter);
+
+    doomed.recover(&ALL);
+    doomed.run("account unfreeze 9 --member 1");
+    doomed.run("currency resume EUR").done();
+    let adapter = start(&doomed);
+    adapter.put("/v1/issues/second", &order("5.00")).fails(503, "history_missing");
+    adapter.accept_gaps();
+    let repeat = adapter.put("/v1/issues/first", &order("5.00")).json(422);
+    assert_eq!((&repeat["cause"], &repeat["repeat"]), (&json!("frozen"), &json!(true)));
+    adapter.put("/v1/issues/first", &order("6.00")).fails(409, "conflict");
+    assert_eq!(adapter.put("/v1/issues/second", &order("5.00")).json(200)["repeat"], false);
+    assert_eq!(doomed.run("balance 9").done()["balance"], 1500);
+}
+
+#[test]
+fn a_payee_accepts_no_hold_that_it_has_rejected_and_denies_no_payment_while_its_gap_is_open() {
+    let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
+    let paying = hold(&a, &c, pacs_008(A, C, &uetr(1)).replace("EUR", "XXX"));
+    doomed.back_up(&doomed.pay(2)["height"]);
+    expect(&send(&c, &pacs_002("RJCT", &[&original(&uetr(1))])), &rejected("MS03"));
+    expect(&paying.join().unwrap(), &rejected("MS03"));
+
+    doomed.recover(&ALL);
+    let unknown = original(&uetr(2));
+    let questions = [pacs_028(&[&unknown, &agents(A, C)]), pacs_002("ACCP", &[&unknown])];
+    c.await_gaps();
+    questions.iter().for_each(|question| expect(&send(&c, question), "<AddtlInf>history_missing"));
+    c.accept_gaps();
+    questions.iter().for_each(|question| expect(&send(&c, question), "<Cd>NOOR<"));
+    expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(1))])), &rejected("MS03"));
+    assert_eq!(doomed.run("balance 2").done()["balance"], 1000);
+}
