@@ -20,6 +20,7 @@ use tower::ServiceExt;
 
 use self::request::RequestBody;
 use crate::access::OpenCall;
+use crate::context::Context;
 use crate::framed::Framed;
 use crate::limits::*;
 use crate::room::{CallSort, Caller};
@@ -49,19 +50,27 @@ impl Kind {
     }
 }
 
+fn method_at(path: &str) -> Option<&str> {
+    path.strip_prefix("/switchyard.v1.Validator/")
+}
+
+pub fn is_submission(path: &str) -> bool {
+    matches!(method_at(path), Some("Submit" | "SubmitStream"))
+}
+
 /// The call is counted at once, and not when its task first runs.
 pub fn serve(
+    context: &Arc<Context>,
     routes: Routes,
     caller: &Arc<Caller>,
     noted: OpenCall,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Response<Body>> + use<> {
-    let method = request.uri().path().strip_prefix("/switchyard.v1.Validator/");
-    for (prefix, has_called) in [("Submit", &caller.has_submitted), ("Follow", &caller.has_followed)] {
-        has_called.fetch_or(method.is_some_and(|method| method.starts_with(prefix)), Relaxed);
-    }
+    let method = method_at(request.uri().path());
+    caller.has_submitted.fetch_or(is_submission(request.uri().path()), Relaxed);
+    caller.has_followed.fetch_or(method.is_some_and(|method| method.starts_with("Follow")), Relaxed);
     let (kind, sort) = (Kind::of(method), CallSort::of(method));
-    let place = caller.begin_call();
+    let (context, place) = (context.clone(), caller.begin_call());
     let call = Call::open(caller, kind, sort, &request);
     request.extensions_mut().insert(caller.clone());
     let admitted = (place.is_ok() && (kind == Kind::Stream || !caller.is_greedy_for(sort, 0))).then(|| {
@@ -70,7 +79,10 @@ pub fn serve(
     });
     async move {
         let Some(response) = admitted else { return refuse(noted, place.map_or_else(crowded, |()| busy())) };
-        let Ok(response) = response.await;
+        let response = match context.contain_call(response).await {
+            Ok(Ok(response)) => response,
+            Err(panicked) => return refuse(noted, panicked),
+        };
         if kind == Kind::Read && call.caller.is_greedy_for(sort, 0) {
             return refuse(noted, busy());
         }
