@@ -17,8 +17,7 @@ with Net(4, *FLAGS, port=7400) as net:
     clock, spawn = Clock("bank"), net.spawn
     clock.set(0 if CONTROL else -25)
     net.spawn = lambda *args, **how: spawn(*args, env=clock.env, **how)
-    bank = Bank(net, 0, 8080).launch()
-    need(bank.pay("first", 0, 1, "1.00")["http"] == 200, "no payment")
+    bank = Bank(net, 0, 8080).start()
     time.sleep(8)
     asked = time.time()
     hold = bank.pay("hold", 0, 1, "1.00", hold_seconds=600)

@@ -1,6 +1,8 @@
 //! What an adapter has called unpaid stays so after a rollback.
 
 use serde_json::json;
+use switchyard_harness::testnet::Spec;
+use switchyard_types::FaultModel;
 
 use crate::adapter::iso_banks::*;
 use crate::adapter::messages::{expect, rejected, send};
@@ -10,13 +12,15 @@ use crate::given_up::{ALL, Doomed};
 
 #[test]
 fn a_rejected_issue_stays_rejected_and_none_is_made_while_the_gap_is_open() {
-    let mut doomed = Doomed::of(Net::start(1000));
-    doomed.run("currency now --code EUR --issuer 2 --existing-money").done();
+    let mut spec = Spec::local(4, 40, "pbft", FaultModel::Byzantine).unwrap();
+    (spec.test.opening_balance, spec.currencies) = (1000, vec![("EUR".into(), 2)]);
+    let mut net = Net::write(&spec);
+    net.start_all();
+    let mut doomed = Doomed::of(net);
     let issuer = doomed.run("currency list").done()["currencies"][0]["issuer"].take();
-    doomed.back_up(&doomed.pay(2)["height"]);
     let start = |doomed: &Doomed| {
         Adapter::start(
-            doomed.net.folder.command("adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100"),
+            doomed.net.folder.command("adapter --member 0 --dir a --listen 127.0.0.1:0 --timeout 100"),
         )
     };
     let order = |amount: &str| json!({"issuer": issuer, "to": 9, "amount": amount, "currency": "EUR"});

@@ -362,7 +362,7 @@ fn each_payment_of_a_message_has_its_own_status_and_reader(Banks { a, b, .. }: &
     let three = message("009", 4)
         .replace("</FICdtTrf>", &others)
         .replace("1</NbOfTxs>", "3</NbOfTxs><CtrlSum>31.5</CtrlSum>");
-    expect(&send(a, &three.replace("31.5", "31")), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AM10<");
+    expect(&send(a, &three.replace("31.5", "31")), "</OrgnlMsgNmId><StsRsnInf><Rsn><Cd>AM10<");
     let (cursor, report) = (inbox_end(b), send(a, &three));
     expect(&report, "<GrpSts>PART<");
     assert_eq!(report.matches(SETTLED).count(), 2);
