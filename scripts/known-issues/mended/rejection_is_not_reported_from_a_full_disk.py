@@ -22,7 +22,7 @@ with Net(4, *FLAGS, port=7400) as net:
 
     message = pacs008(A, B, "500.00", tag)
     first = later(payer.send, message)
-    need(payee.inbox_message(tag, 60), "no message")
+    need(payee.letter(tag, 60), "no message")
     need(payer.get(f"/v1/payments/{tag}?from=0").get("status") == "held", "no hold")
     if not CONTROL:
         subprocess.run(["cp", "/dev/zero", disk / "filler"], capture_output=True, check=False)
