@@ -9,7 +9,6 @@ use serde::de::DeserializeOwned;
 use utoipa::ToSchema;
 
 use super::{BodyRule, Farewell};
-use crate::paying::unpaid::Failure;
 use crate::problem::{Kind, Problem, Result, require};
 
 pub const JSON: &str = "application/json";
@@ -71,11 +70,5 @@ impl IntoResponse for Problem {
         let error = Error { error: kind.name(), status, reason: kind.reason(), message, kept_height, cursor };
         let farewell = kind.is_passive().then_some(Extension(Farewell));
         (kind.status_code(), challenge, farewell, Extension(kind), Json(error)).into_response()
-    }
-}
-
-impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        self.into_problem().into_response()
     }
 }

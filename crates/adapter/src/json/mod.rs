@@ -8,11 +8,13 @@ mod receipts;
 mod status;
 mod supply;
 
+use axum::response::{IntoResponse, Response};
 use utoipa_axum::routes;
 
 pub use self::accounts::Period;
 pub use self::entries::Following;
 use crate::http::Routes;
+use crate::paying::unpaid::Failure;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -29,4 +31,10 @@ pub fn routes() -> Routes {
         .routes(routes!(receipts::get_receipt))
         .routes(routes!(status::get_status))
         .routes(routes!(status::promote))
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        self.into_problem().into_response()
+    }
 }

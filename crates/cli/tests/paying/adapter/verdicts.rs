@@ -3,7 +3,6 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use rustix::process::Signal;
 use serde_json::json;
 
 use super::iso_banks::*;
@@ -11,7 +10,6 @@ use super::json::{order, with};
 use super::messages::{SETTLED, expect, send};
 use super::service::Http;
 use super::{start_adapter, start_net};
-use crate::fixture::signal;
 
 /// A request whose route has begun to read its body.
 struct Arriving(TcpStream, String);
@@ -68,17 +66,10 @@ fn an_adapter_that_has_not_noticed_its_successor_rejects_nothing() {
     let message = pacs_009(A, C, &uetr(1));
     expect(&send(&first, &message), "RJCT</TxSts><StsRsnInf><Rsn><Cd>RC01<");
 
-    let repeat = Arriving::at(&first, "POST /v1/iso20022/messages", "xml", message);
-    signal(&first.process, Signal::STOP);
     banks.directory = whole;
-    let _successor = banks.start(&net.folder, 0, "successor");
-    let Arriving(mut socket, body) = repeat;
-    socket.write_all(body.as_bytes()).unwrap();
-    signal(&first.process, Signal::CONT);
-    expect(
-        &std::io::read_to_string(socket).unwrap(),
-        "PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>superseded",
-    );
+    let successor = banks.launch(|line| net.folder.command(line), &net.folder, 0, "successor");
+    successor.pay("any", &order(0, 1, "1")).json(200);
+    expect(&send(&first, &message), "PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>superseded");
 }
 
 #[test]
