@@ -287,7 +287,7 @@ fn it_is_rejected(banks: &Banks) {
     for ((from, to, reason), number) in cases.into_iter().zip(20..) {
         expect(&send(&banks.a, &message("008", number).replace(from, to)), &rejected(reason));
     }
-    expect(&send(&banks.a, "<nonsense"), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>FF01<");
+    expect(&send(&banks.a, "<nonsense"), "</OrgnlMsgNmId><StsRsnInf><Rsn><Cd>FF01<");
 
     // The payee's adapter rejects this one itself, or its bank's answer could mean either hold.
     let tag = "--tag 5b0e7c1a-3d42-4f6e-9a10-000000000030";
@@ -362,7 +362,7 @@ fn each_payment_of_a_message_has_its_own_status_and_reader(Banks { a, b, .. }: &
     let three = message("009", 4)
         .replace("</FICdtTrf>", &others)
         .replace("1</NbOfTxs>", "3</NbOfTxs><CtrlSum>31.5</CtrlSum>");
-    expect(&send(a, &three.replace("31.5", "31")), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AM10<");
+    expect(&send(a, &three.replace("31.5", "31")), "</OrgnlMsgNmId><StsRsnInf><Rsn><Cd>AM10<");
     let (cursor, report) = (inbox_end(b), send(a, &three));
     expect(&report, "<GrpSts>PART<");
     assert_eq!(report.matches(SETTLED).count(), 2);
