@@ -150,6 +150,11 @@ impl Terms {
         self.not_after.map(|(time, _)| time)
     }
 
+    /// Whether a block of this `time` is late enough to pay it.
+    pub fn has_begun(&self, time: Timestamp) -> bool {
+        self.not_before.is_none_or(|(start, _)| start <= time)
+    }
+
     pub fn require_met(&self, now: Timestamp, network: Network) -> Result<()> {
         require!(
             !self.is_test || network.is_test,
