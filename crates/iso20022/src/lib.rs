@@ -14,6 +14,7 @@ pub mod mention;
 pub mod message;
 pub mod money;
 pub mod notice;
+mod private;
 pub mod status;
 pub mod summary;
 pub mod tag;

@@ -14,6 +14,7 @@ use crate::frame::{Frame, TOTALS};
 use crate::mention::{Mention, Mentions, mentions};
 use crate::money::Decimal;
 use crate::notice::{Notice, Sort};
+use crate::private::{refuse_swayed, without_private_elements};
 use crate::summary::Summary;
 use crate::tag::Tag;
 use crate::terms::{Heading, Terms};
@@ -131,11 +132,15 @@ pub fn decode(bytes: &[u8], rules: Rules, origin: &mut Origin) -> Result<Message
         return sort.read(root, &text, origin).map(|notice| Message::Notice(notice.into()));
     }
     require!(!origin.id.is_empty(), Incomplete, "GrpHdr/MsgId is missing");
-    match family {
-        "pacs.028" => mentions(root, false).map(Message::Enquiries),
-        "pacs.002" => mentions(root, true).map(Message::Answers),
-        _ => payments(&found, &origin.id, rules).map(Message::Payments),
+    let mut message = match family {
+        "pacs.028" => return mentions(root, false).map(Message::Enquiries),
+        "pacs.002" => Message::Answers(mentions(root, true)?),
+        _ => Message::Payments(payments(&found, &origin.id, rules)?),
+    };
+    if let Some(plain) = without_private_elements(node) {
+        refuse_swayed(&mut message, decode(plain.as_bytes(), rules, &mut Origin::default()).ok().as_ref());
     }
+    Ok(message)
 }
 
 pub fn transactions<'a>(root: Element<'a>, name: &str) -> Result<Vec<Element<'a>>> {

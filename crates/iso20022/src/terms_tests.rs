@@ -279,3 +279,20 @@ fn a_rejection_counts_whatever_its_code() {
         assert!(matches!(read, Ok(Message::Answers(all)) if all[0].reason == expected), "{words}");
     }
 }
+
+#[test]
+fn a_private_element_decides_nothing() {
+    let private = |words| xml(words).replacen('>', " xmlns='urn:bank'>", 1);
+    for (sample, place, words, expected) in [
+        (PAYMENT, "</CdtTrfTxInf>", "Routing/IntrmyAgt1/FinInstnId/BICFI=CCCCITMM", "pays"),
+        (PAYMENT, "</CdtTrfTxInf>", "Purp/Cd=RENT", "pays"),
+        (PAYMENT, "</CdtTrfTxInf>", "IntrmyAgt1/FinInstnId/BICFI=CCCCITMM", "AG03"),
+        (PAYMENT, "</GrpHdr>", "InstdAgt/FinInstnId/BICFI=CCCCITMM", "AG03"),
+        (PAYMENT, "</PmtId>", "TxId=7", "AG03"),
+        (ANSWER, "</TxInfAndSts>", "Note=7", "pays"),
+        (&ANSWER.replace("<TxSts>ACCP</TxSts>", ""), "</TxInfAndSts>", "TxSts=ACCP", "AG03"),
+    ] {
+        assert_eq!(verdicts(&sample.replace(place, &(private(words) + place))), [expected], "{words}");
+    }
+    assert_eq!(verdicts(&PAYMENT.replace("<CdtTrfTxInf>", "<CdtTrfTxInf xmlns='urn:bank'>")), ["AG03"]);
+}
