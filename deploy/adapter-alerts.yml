@@ -83,6 +83,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not take over. Its log says why."
 
+      - alert: StandbyDoesNotCopy
+        expr: >
+          switchyard_adapter_standby == 1 and switchyard_adapter_mirrored == 0
+          and on (instance) switchyard_adapter_delivery_failures_total and on (member) switchyard_adapter_ready == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not copy the ISO 20022 messages of the adapter that pays. Its log says why."
+
+      - alert: NoticesUndelivered
+        expr: switchyard_adapter_undelivered_notices > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.counterparty }} has not taken a recall or an answer of {{ $labels.instance }}, whose log says why."
+
       - alert: BalanceUnknown
         expr: switchyard_adapter_floor unless switchyard_adapter_balance
         for: 5m

@@ -21,7 +21,7 @@ It never got a recall or an open pacs.008. Payees asked it in vain for what the 
 
 ## What it costs
 
-The standby lags by a round trip and a sync, so a dead machine takes its last few messages along. Reminders bring the letters of settled payments back, and a lost pacs.008 expires.
+The standby lags by a round trip and a sync, so a dead machine takes its last few messages along. Reminders bring the letters of settled payments back, and a lost pacs.008 expires. [Senders](a-sender-answers-for-its-notices.md) bring notices back.
 A returning adapter hands over all its letters and notices, but only the last 1 MiB of its outbox. Its successor's copy of the outbox is best effort, and no answer rests on it.
 Notices keep no cursor across adapters, so a bank reads them again and knows them by their `id`.
 

@@ -47,13 +47,6 @@ pub struct OwnAccount {
     was_ahead: bool,
 }
 
-impl OwnAccount {
-    /// Whether the adapter had its key when it was read.
-    pub fn has_key(&self) -> bool {
-        self.key.is_some()
-    }
-}
-
 impl Accounts {
     /// A recovery can undo an account, a change of key or a currency. A currency's number then goes to the next one.
     pub fn enter(&self, generation: Generation) {

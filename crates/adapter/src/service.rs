@@ -194,7 +194,7 @@ impl Service {
             never = adapter.keep_tenure() => match never {},
             never = adapter.keep_following_records() => match never {},
             never = adapter.clone().keep_inbox_whole() => match never {},
-            ended = tokio::spawn(adapter.clone().keep_mirroring()) => match ended.expect("a task has panicked") {},
+            ended = tokio::spawn(adapter.clone().keep_messages_safe()) => match ended.expect("a task has panicked") {},
             never = adapter.clone().take_commands() => match never {},
             never = adapter.keep_watching_floors() => match never {},
             never = adapter.monitor.keep_reporting() => match never {},

@@ -12,7 +12,7 @@ use switchyard_types::{GenerationMark, Height};
 use tokio::time::{Instant, timeout_at};
 
 use super::booked::Booked;
-use super::index::{Among, Cursor, Index};
+use super::index::{Among, Cursor, Index, Span};
 use super::labels::has_true_labels;
 use crate::caller::Caller;
 use crate::money::Unit;
@@ -66,7 +66,12 @@ impl Adapter {
         let deadline = Instant::now() + wait;
         loop {
             let generation = self.client.generation();
-            let mut read = self.in_time(self.feed_start(after)).await?;
+            let (span, gap) = self.in_time(self.read_up_to_gap(Index::span)).await?;
+            let mut read = match (self.in_time(self.feed_start(after, span)).await, &gap) {
+                // Another adapter may have given the cursor for a block after the gap.
+                (Err(problem), Some(gap)) if problem.kind == Kind::Malformed => Err(gap.clone()),
+                (start, _) => start,
+            }?;
             let mut charged = 0;
             let page = loop {
                 let tip = self.index.span()?.tip;
@@ -80,6 +85,9 @@ impl Adapter {
                     "the adapter keeps only the blocks after block {base}. A statement has the earlier ones"
                 );
                 let (entries, more) = (self.entries(caller, &lines).await?, last < tip.height);
+                if let Some(gap) = gap.as_ref().filter(|_| entries.is_empty() && !more) {
+                    return Err(gap.clone());
+                }
                 let goes_on = match more {
                     _ if !entries.is_empty() => false,
                     true => Instant::now() < deadline + SEARCH_MAX,
@@ -90,7 +98,11 @@ impl Adapter {
                 };
                 if !goes_on {
                     let bookmark = if more { self.index.bookmark(last)? } else { tip.bookmark };
-                    break Page { entries, cursor: Cursor { height: last, bookmark }, more };
+                    break Page {
+                        entries,
+                        cursor: Cursor { height: last, bookmark },
+                        more: more || gap.is_some(),
+                    };
                 }
                 read = last;
                 tokio::task::yield_now().await;
@@ -102,8 +114,7 @@ impl Adapter {
     }
 
     /// The height of the block that `after` names, if that block is canonical.
-    async fn feed_start(&self, after: Option<&str>) -> Result<Height> {
-        let span = self.read_fresh(Index::span).await?;
+    async fn feed_start(&self, after: Option<&str>, span: Span) -> Result<Height> {
         let foreign = || Kind::Malformed.because("`after` is not a cursor of this network");
         let (Cursor { height, bookmark }, generation) = match after {
             None => return Ok(span.base),
@@ -143,7 +154,7 @@ impl Adapter {
     }
 
     /// For a block that the client takes to be canonical, which it also does if it cannot tell.
-    async fn require_kept(&self, height: Height) -> Result<()> {
+    pub(super) async fn require_kept(&self, height: Height) -> Result<()> {
         require!(
             self.has_seen_kept(height)? || self.can_judge(height).await?,
             TooOld,

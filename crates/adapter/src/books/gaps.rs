@@ -6,9 +6,10 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use switchyard_client::FileError;
+use switchyard_client::{FileError, Holder};
 use switchyard_types::{Digest, Height, encode};
 
+use super::index::{Cursor, Index};
 use super::rollbacks::Crossing;
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
@@ -101,6 +102,11 @@ impl Adapter {
         self.gap(after.next(), Some(last), recovery.map(|its| its.header.hash()))
     }
 
+    /// The open gap at which an index with this `tip` waits. It stays named between the tries to read on.
+    pub(super) fn gap_after(&self, tip: Height) -> Option<Gap> {
+        self.reported_gaps.lock().iter().find(|gap| gap.first == tip.next() && gap.last.is_some()).cloned()
+    }
+
     /// Every rollback leaves one. Even an adapter that was paying cannot know that no other had taken over in the undone blocks.
     pub(super) fn undone_gaps(&self) -> Result<Vec<Gap>> {
         let gap_of = |(height, rollback): (Height, Digest)| {
@@ -120,6 +126,27 @@ impl Adapter {
         let epochs = self.client.epochs();
         let rollbacks = epochs.handoffs().recoveries().filter(|its| its.rollback().is_some());
         rollbacks.map(|its| (its.header.height, its.header.hash())).collect()
+    }
+
+    /// As [`Self::read_fresh`], but an index that waits at a gap is read as far as it goes, if that much is canonical. It then also
+    /// gives the gap, since the answer says nothing of later blocks.
+    pub async fn read_up_to_gap<T>(
+        &self,
+        read: impl Fn(&Index) -> Result<T>,
+    ) -> Result<(T, Option<Problem>)> {
+        let gap = match self.read_fresh(&read).await {
+            Err(gap) if gap.kind == Kind::HistoryMissing => gap,
+            fresh => return fresh.map(|answer| (answer, None)),
+        };
+        let (generation, Cursor { height, bookmark }) = (self.client.generation(), self.index.span()?.tip);
+        let feed =
+            self.client.feed(Holder::Member(self.options.member), height.next(), None, bookmark).await?;
+        if feed.confirm().await.is_err() || self.require_kept(height).await.is_err() {
+            return Err(gap);
+        }
+        let answer = read(&self.index)?;
+        let is_unchanged = self.client.generation() == generation && self.index.span()?.tip.height == height;
+        if is_unchanged { Ok((answer, Some(gap))) } else { Err(gap) }
     }
 
     fn is_accepted(&self, gap: &Gap) -> Result<bool> {

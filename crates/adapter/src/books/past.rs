@@ -33,24 +33,34 @@ type DeadEnds = Mutex<HashMap<Height, Instant>>;
 impl Adapter {
     /// Moves an index on that is new, or whose next block is pruned. False if it can read on where it is.
     pub(super) async fn move_on(&self, writer: &Mutex<IndexWriter>) -> Result<bool> {
-        let (skipped, tip) = (self.skip_old_blocks(writer).await, self.index.span()?.tip);
-        let client = self.client.without_the_silent();
-        if skipped == Ok(true)
-            || client.latest_header().await?.height <= tip.height
-            || unless_pruned(client.require_block(tip.height.next()).await)?.is_some()
-        {
-            return skipped;
-        }
-        let oldest = self.oldest_header_after(tip.height).await?;
+        let tip = self.index.span()?.tip;
         // An index that goes on after a gap retires its lines, and its callers may not have read them yet.
         if tip.bookmark.is_some() {
+            let Some(oldest) = self.header_after_gap(tip.height).await? else { return Ok(false) };
             if self.catch_up_by_archive(writer, oldest.height).await? {
                 return Ok(true);
             }
             let gaps = [vec![self.pruned_gap(tip.height, oldest.height)], self.undone_gaps()?].concat();
             self.report(gaps)?.map_or(Ok(()), Err)?;
         }
-        self.begin_after(writer, &oldest).await.map(|()| true)
+        let skipped = self.skip_old_blocks(writer).await;
+        if skipped != Ok(true)
+            && let Some(oldest) = self.header_after_gap(tip.height).await?
+        {
+            return self.begin_after(writer, &oldest).await.map(|()| true);
+        }
+        skipped
+    }
+
+    /// None unless the block after the `tip` is pruned.
+    async fn header_after_gap(&self, tip: Height) -> Result<Option<Header>> {
+        let client = self.client.without_the_silent();
+        if client.latest_header().await?.height <= tip
+            || unless_pruned(client.require_block(tip.next()).await)?.is_some()
+        {
+            return Ok(None);
+        }
+        self.oldest_header_after(tip).await.map(Some)
     }
 
     /// The oldest block after which the chain can be read. A header alone does not show that, since validators keep those of
@@ -145,7 +155,7 @@ impl Adapter {
     /// All gaps are named together, once nothing more can be read, so that one command accepts them. An accepted gap is
     /// waited for too while a source gives its blocks.
     fn judge_keys(&self, dead_ends: &DeadEnds) -> Result<Keys> {
-        let mut gaps = Vec::new();
+        let mut gaps = Vec::from_iter(self.gap_after(self.index.span()?.tip.height));
         for Unread { after, last } in self.index.unread_keys()? {
             if !dead_ends.lock().contains_key(&last) {
                 return Ok(Keys::Reading(Some(Unread { after, last })));

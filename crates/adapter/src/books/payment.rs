@@ -72,6 +72,10 @@ impl Payment {
         }
     }
 
+    pub fn is_settled(&self) -> bool {
+        matches!(self.state(), State::Settled { .. })
+    }
+
     pub fn is_rejected(&self) -> bool {
         matches!(self.state(), State::Rejected { .. })
     }

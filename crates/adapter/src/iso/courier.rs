@@ -26,6 +26,7 @@ use tokio_rustls::TlsConnector;
 
 use super::peer_trust::{connector, pinning_connector};
 use crate::http::is_loopback;
+use crate::problem::{Kind, Problem};
 use crate::tag::Tag;
 
 pub const DELIVERY_PATH: &str = "/v1/peer/deliveries";
@@ -35,6 +36,7 @@ pub const RECALL_PATH: &str = "/v1/peer/recalls";
 pub const RECALLED_PATH: &str = "/v1/peer/recalled";
 pub const SUMMARY_PATH: &str = "/v1/peer/summaries";
 pub const NOTICE_PATH: &str = "/v1/peer/notices";
+pub const NOTICE_CHECK_PATH: &str = "/v1/peer/notice-checks";
 pub const KEY_CHECK_PATH: &str = "/v1/peer/key-checks";
 pub const MIRROR_PATH: &str = "/v1/peer/mirror";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
@@ -45,6 +47,8 @@ const ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A connection that is silent for this long is given up, which leaves time for another within an instant payment.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// So long a question may wait for its answer to begin, and then for each further piece.
+const ANSWER_SILENCE_MAX: Duration = Duration::from_secs(10);
 
 type Link = SendRequest<Full<Bytes>>;
 type Failure = Box<dyn Error + Send + Sync>;
@@ -57,6 +61,12 @@ struct Refusal {
     #[serde(rename = "reason")]
     _reason: String,
     message: String,
+}
+
+impl Refusal {
+    fn words(&self) -> String {
+        tame(&format!("{}: {}", self.error, self.message))
+    }
 }
 
 /// The other adapter has not answered, which says nothing of what it has.
@@ -166,13 +176,10 @@ impl Courier {
         loop {
             match self.call(path, body.clone()).await {
                 Ok(Ok(())) => break self.note(None),
-                Ok(Err(Refusal { error, message, .. })) => {
+                Ok(Err(refusal)) => {
                     // Most other calls only ask, and it is usual that there is nothing to be had.
                     if [DELIVERY_PATH, NOTICE_PATH].contains(&path) {
-                        self.note(Some(format!(
-                            "it refuses a message: {}",
-                            tame(&format!("{error}: {message}"))
-                        )));
+                        self.note(Some(format!("it refuses a message: {}", refusal.words())));
                     }
                     return false;
                 }
@@ -184,28 +191,33 @@ impl Courier {
         true
     }
 
-    /// Tries once, and gives an answer of up to `bytes_max`.
-    pub async fn ask(&self, path: &str, body: Bytes, bytes_max: usize) -> Option<Bytes> {
-        let response = self.send(path, body).await.ok().filter(|its| its.status() == StatusCode::OK);
-        let Some(response) = response else {
-            self.hang_up(RETRY_PAUSE).await;
-            return None;
+    /// Tries once, and gives an answer of up to `bytes_max`, or None for a refusal. The answer may take any time while its
+    /// bytes keep coming, so a narrow uplink only delays it.
+    pub async fn ask(&self, path: &str, body: Bytes, bytes_max: usize) -> Result<Option<Vec<u8>>, Problem> {
+        let silence = |_| Failure::from("it does not answer");
+        let answer = async {
+            let response = timeout(ANSWER_SILENCE_MAX, self.send(path, body)).await.map_err(silence)??;
+            if response.status() != StatusCode::OK {
+                return refusal_in(response).await.map(|_| None);
+            }
+            let (mut body, mut bytes) = (Limited::new(response.into_body(), bytes_max), Vec::new());
+            while let Some(frame) = timeout(ANSWER_SILENCE_MAX, body.frame()).await.map_err(silence)? {
+                bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());
+            }
+            Ok::<_, Failure>(Some(bytes))
         };
-        Some(Limited::new(response.into_body(), bytes_max).collect().await.ok()?.to_bytes())
+        let answer = answer.await.map_err(|failure| Kind::Unavailable.because(failure));
+        // Whoever holds the lock is dialling, so there is no connection to give up.
+        if let (Err(_), Ok(mut link)) = (&answer, self.link.try_lock()) {
+            link.take_if(|(_, opened)| opened.elapsed() >= RETRY_PAUSE);
+        }
+        answer
     }
 
-    /// A proxy may stand before the other adapter, and answer with any status. So it fails unless the answer has an adapter's form.
     async fn call(&self, path: &str, body: Bytes) -> Result<Result<(), Refusal>, Failure> {
-        let response = self.send(path, body).await?;
-        let status = response.status();
-        if status == StatusCode::NO_CONTENT {
-            return Ok(Ok(()));
-        }
-        let body = timeout(SILENCE_MAX, Limited::new(response.into_body(), ANSWER_BYTES_MAX).collect()).await;
-        match body.ok().and_then(|body| serde_json::from_slice::<Refusal>(&body.ok()?.to_bytes()).ok()) {
-            Some(refusal) if status.is_client_error() => Ok(Err(refusal)),
-            Some(Refusal { error, .. }) => Err(format!("it answers {status} with {}", tame(&error)).into()),
-            None => Err(format!("something that is no adapter answers {status}").into()),
+        match self.send(path, body).await? {
+            response if response.status() == StatusCode::NO_CONTENT => Ok(Ok(())),
+            response => refusal_in(response).await.map(Err),
         }
     }
 
@@ -284,6 +296,17 @@ impl Courier {
     }
 }
 
+/// A proxy may stand before the other adapter, and answer with any status. So it fails unless the answer has an adapter's form.
+async fn refusal_in(response: Response<Incoming>) -> Result<Refusal, Failure> {
+    let status = response.status();
+    let body = timeout(SILENCE_MAX, Limited::new(response.into_body(), ANSWER_BYTES_MAX).collect()).await;
+    match body.ok().and_then(|body| serde_json::from_slice::<Refusal>(&body.ok()?.to_bytes()).ok()) {
+        Some(refusal) if status.is_client_error() => Ok(refusal),
+        Some(Refusal { error, .. }) => Err(format!("it answers {status} with {}", tame(&error)).into()),
+        None => Err(format!("something that is no adapter answers {status}").into()),
+    }
+}
+
 /// Another's text, fit for one line of the log.
 fn tame(text: &str) -> String {
     text.chars().filter(|it| !it.is_control()).take(300).collect()
@@ -339,6 +362,29 @@ mod tests {
         for (last, is_stored) in [((204, ""), true), ((400, REFUSAL), false)] {
             let courier = courier(serve(&[&others[..], &[last]].concat()).await, |_| ());
             assert_eq!(timeout(PATIENCE, courier.deliver(Bytes::new())).await, Ok(is_stored));
+        }
+    }
+
+    /// The pieces come over a pipe in memory, since a paused clock does not wait for sockets.
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_may_take_any_time_while_its_bytes_keep_coming() {
+        for (pause, expected) in
+            [(ANSWER_SILENCE_MAX / 2, Some(vec![7; 100])), (ANSWER_SILENCE_MAX * 2, None)]
+        {
+            let service = service_fn(move |_| async move {
+                let piece = move |_| async move {
+                    sleep(pause).await;
+                    Ok::<_, Infallible>(hyper::body::Frame::data(Bytes::from_static(&[7])))
+                };
+                let pieces = futures_util::StreamExt::then(futures_util::stream::iter(0..100), piece);
+                Ok::<_, Infallible>(Response::new(http_body_util::StreamBody::new(pieces)))
+            });
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            tokio::spawn(server.serve_connection(TokioIo::new(far), service));
+            let courier = courier(([127, 0, 0, 1], 1).into(), |_| ());
+            *courier.link.lock().await = Some((greet(near).await.unwrap(), Instant::now()));
+            assert_eq!(courier.ask(MIRROR_PATH, Bytes::new(), 100).await.ok().flatten(), expected);
         }
     }
 

@@ -195,6 +195,10 @@ impl Inbox {
         Ok(self.readers.query(sql, values, |row| decode(row, 0))?)
     }
 
+    pub fn check_custody(&self) -> Result<()> {
+        Ok(self.readers.check_custody()?)
+    }
+
     pub fn commits(&self) -> watch::Receiver<()> {
         self.writer.commits.clone()
     }

@@ -50,7 +50,7 @@ pub struct Certified(Mutex<BTreeMap<Height, Arc<Verified<Finality>>>>);
 
 impl Adapter {
     pub(super) async fn receive(&self, Delivery { proof, salt, message }: Delivery) -> Result<()> {
-        self.take_in(&self.check_receipt(&proof)?, salt, message).await
+        self.take_in(Some(&self.check_receipt(&proof)?), salt, message).await
     }
 
     pub(super) async fn receive_again(
@@ -62,25 +62,22 @@ impl Adapter {
             Ok(books.line_at(height, index)?.map(|booked| Proved { generation, booked }))
         };
         let proved = self.in_time(self.read_fresh(read)).await?;
-        self.take_in(
-            &proved.ok_or_else(|| Kind::NotFound.because("the adapter has no such line"))?,
-            salt,
-            message,
-        )
-        .await
+        self.take_in(proved.as_ref(), salt, message).await
     }
 
     /// Puts the message into the inbox, once. If it is its payer's own but does not fit its hold, that is rejected at once.
-    async fn take_in(&self, proved: &Proved, salt: [u8; 32], message: String) -> Result<()> {
-        let (booked, anyone) = (&proved.booked, &Caller::of_all_accounts());
+    async fn take_in(&self, proved: Option<&Proved>, salt: [u8; 32], message: String) -> Result<()> {
         self.require_active()?;
+        // Anybody may name a line, so no answer depends on it until the digest has passed.
+        let instruction = self.iso.for_peers.instruction(message.clone()).await?;
+        let fitting =
+            proved.and_then(|its| Some((its, instruction.digest_in(&its.booked.line.detail, &salt)?)));
+        let (proved, digest) = fitting
+            .ok_or_else(|| Kind::Forbidden.because("the line is that of another message, or of none"))?;
+        let (booked, anyone) = (&proved.booked, &Caller::of_all_accounts());
         require!(proved.is_canonical(&self.client), Forbidden, "a recovery has undone this payment");
         require!(booked.outcome.is_success(), Forbidden, "the ledger has refused this payment");
         self.own(anyone, booked.line.transfer.to).await?;
-        let instruction = self.iso.for_peers.instruction(message.clone()).await?;
-        let digest = instruction.digest_in(&booked.line.detail, &salt);
-        let digest =
-            digest.ok_or_else(|| Kind::Forbidden.because("the receipt is that of another message"))?;
         if instruction.envelope() != message {
             self.iso.for_peers.require_faithful(&instruction).await?;
         }

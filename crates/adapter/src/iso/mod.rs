@@ -53,8 +53,8 @@ pub struct Iso {
     inbox: inbox::Inbox,
     outbox: outbox::Outbox,
     notices: notices::Notices,
-    /// The adapter is a standby, and is copying each new message of the one that pays.
-    pub is_mirrored: tokio::sync::watch::Sender<bool>,
+    pub mirror: mirror::Progress,
+    pub remembered: directory::Remembered,
     for_callers: decoder::Decoder,
     /// Anybody may bring a delivery, so those have threads of their own.
     for_peers: decoder::Decoder,
@@ -80,11 +80,12 @@ impl Iso {
             }
         };
         Ok(Self {
+            remembered: directory::Remembered::open(data, &directory)?,
             inbox: inbox::Inbox::open(data, config.keeping(), &directory.accounts())?,
             outbox: outbox::Outbox::open(data, config.keeping())?,
             notices: notices::Notices::open(data, config.keeping())?,
             records: records::Records::new(directory, config.salt_file.is_some() || is_test_network),
-            is_mirrored: Default::default(),
+            mirror: Default::default(),
             for_callers: Default::default(),
             for_peers: Default::default(),
             for_refused: decoder::Decoder::with_threads(1),
@@ -115,6 +116,20 @@ impl Iso {
     pub fn failed_calls(&self) -> impl Iterator<Item = (String, u64)> + use<> {
         let count = |bank: &directory::Bank| Some((bank.bic.clone(), bank.courier.as_ref()?.failed_calls()));
         Vec::from_iter(self.directory().banks().filter_map(count)).into_iter()
+    }
+
+    /// The present BIC of the bank with this `name`, if the directory has one.
+    fn bic_or_name(&self, name: &str) -> String {
+        self.directory().bank(name).map_or(name, |bank| &bank.bic).into()
+    }
+
+    /// How many of the notices that this adapter has sent each bank lacks.
+    pub fn undelivered_notices(&self) -> Vec<(String, usize)> {
+        self.notices.count_undelivered()
+    }
+
+    pub fn check_custody(&self) -> crate::problem::Result<()> {
+        self.inbox.check_custody().and(self.outbox.check_custody()).and(self.notices.store.check_custody())
     }
 
     pub fn bank_count(&self) -> usize {

@@ -69,6 +69,10 @@ impl Outbox {
         self.writer.write(sent).await
     }
 
+    pub fn check_custody(&self) -> Result<()> {
+        Ok(self.readers.check_custody()?)
+    }
+
     pub fn commits(&self) -> watch::Receiver<()> {
         self.writer.commits.clone()
     }

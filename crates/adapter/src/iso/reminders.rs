@@ -80,11 +80,11 @@ impl Adapter {
     /// Goes on for one tenure, or while a standby has the inbox messages of the adapter that pays. That one then has little left to
     /// compare when it is promoted.
     async fn compare(&self) -> Result<()> {
-        let tenure = if *self.iso.is_mirrored.borrow() { None } else { Some(self.tenure().await?) };
+        let tenure = if self.iso.mirror.is_copying() { None } else { Some(self.tenure().await?) };
         let whole = tenure.as_ref().map_or_else(|| self.client.generation(), |tenure| tenure.generation);
         let goes_on = || match &tenure {
             Some(tenure) => !tenure.has_ended(),
-            None => *self.iso.is_mirrored.borrow() && self.progress.borrow().has(whole, Height(0)),
+            None => self.iso.mirror.is_copying() && self.progress.borrow().has(whole, Height(0)),
         };
         let (generation, inbox) = (whole.mark(), &self.iso.inbox);
         let (mut height, mut noted) = (inbox.compared(&self.client)?, Instant::now());

@@ -21,8 +21,8 @@ use tokio::spawn;
 use utoipa_axum::routes;
 
 use super::courier::{
-    DELIVERY_PATH, DELIVERY_TYPE, KEY_CHECK_PATH, MIRROR_PATH, NOTICE_PATH, RECALL_PATH, RECALLED_PATH,
-    REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
+    DELIVERY_PATH, DELIVERY_TYPE, KEY_CHECK_PATH, MIRROR_PATH, NOTICE_CHECK_PATH, NOTICE_PATH, RECALL_PATH,
+    RECALLED_PATH, REDELIVERY_PATH, REMINDER_PATH, SUMMARY_PATH,
 };
 use super::keys::{IdsKeys, Twin, twins};
 use super::notices::routes as notices;
@@ -58,6 +58,7 @@ pub fn routes() -> Routes {
         .route(DELIVERY_PATH, post(take_delivery))
         .route(REDELIVERY_PATH, post(take_redelivery))
         .route(NOTICE_PATH, post(notices::take_notice))
+        .route(NOTICE_CHECK_PATH, post(notices::check_notices))
         .route(KEY_CHECK_PATH, post(notices::check_key))
         .route(MIRROR_PATH, post(mirror::answer_standby))
         .route(REMINDER_PATH, post(take_reminder))
@@ -122,7 +123,7 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
         Message::Notice(notice) => {
             let sent = spawn(async move { adapter.in_time(adapter.send_notice(&caller, &notice)).await });
             return match sent.await.expect("a task has panicked") {
-                Ok(is_delivered) => (XML, notices::acknowledgement(&origin, is_delivered)).into_response(),
+                Ok(delivery) => (XML, notices::acknowledgement(&origin, delivery)).into_response(),
                 Err(problem) => fail_whole(&origin, problem.kind, &Status::of_failed_notice(problem)),
             };
         }

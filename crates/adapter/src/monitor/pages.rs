@@ -51,7 +51,7 @@ async fn get_metrics(State(adapter): Shared) -> impl IntoResponse {
 
 fn fill(page: &mut Registry, adapter: &Adapter) {
     let member = || [("member", adapter.options.member.to_string().into())];
-    let is_mirrored = *adapter.iso.is_mirrored.borrow();
+    let is_mirrored = adapter.iso.mirror.is_copying();
     for (name, help, holds) in [
         ("ready", "1 while it pays, by its last look at the network", adapter.seems_ready()),
         ("standby", "1 while it waits to be promoted", adapter.require_active().is_err()),
@@ -72,6 +72,14 @@ fn fill(page: &mut Registry, adapter: &Adapter) {
         failures.get_or_create(&[("counterparty", bic.into())]).inc_by(count);
     }
     page.register("delivery_failures", "Failed dials of, and calls to, a bank's adapter", failures);
+    let undelivered =
+        adapter.iso.undelivered_notices().into_iter().filter(|_| adapter.require_active().is_ok());
+    let undelivered = gauges(undelivered.map(|(bic, count)| ([("counterparty", bic.into())], count as f64)));
+    page.register(
+        "undelivered_notices",
+        "Sent recalls and their answers that a bank's adapter lacks",
+        undelivered,
+    );
     let monitor = &adapter.monitor;
     page.register("stage_seconds", "Time in each stage of a payment's path", monitor.stages.clone());
     monitor.requests.register(page);

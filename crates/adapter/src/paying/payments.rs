@@ -275,8 +275,12 @@ impl Adapter {
                 index.traces(key, life, is_its_payer, is_its_line)?,
             ])
         };
-        let [callers, payers, same] = self.read_fresh(read).await?;
+        let ([callers, payers, same], gap) = self.read_up_to_gap(read).await?;
         let same = self.follow_traces(same, is_its_line).await?.any();
+        // Any other result may have changed in the gap.
+        if let Some(gap) = gap {
+            return same.filter(|its| its.is_settled()).map(Some).ok_or(gap);
+        }
         let is_taken = match &same {
             None => self.follow_traces(callers, |_| true).await?.best().is_some(),
             // A rejection says that nothing was paid, and somebody may have paid by hand since, with other details.

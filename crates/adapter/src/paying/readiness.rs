@@ -80,7 +80,7 @@ impl Adapter {
         self.paying_tenure()?.require_signers()
     }
 
-    /// It makes no block, so it misses a network that answers reads and commits nothing.
+    /// It makes no block, so it misses a network that answers reads and commits nothing, until somebody has asked.
     pub fn seems_ready(&self) -> bool {
         self.paying_tenure()
             .and_then(|tenure| tenure.require_signers())
@@ -109,6 +109,8 @@ impl Adapter {
     /// Answers questions, and notes the newest block between them.
     pub(super) async fn keep_checking(&self, tenure: &Tenure) -> Infallible {
         let mut newest = Newest { height: tenure.began, aged: Instant::now() };
+        // Once the test of commits has failed, each check makes it until it passes.
+        let mut is_stalled = false;
         loop {
             sleep(CHECK_PAUSE).await;
             let is_asked = timeout(CHECK_INTERVAL, self.readiness.asked.notified()).await.is_ok();
@@ -118,9 +120,14 @@ impl Adapter {
                 let read = async { tokio::try_join!(lasts, self.latest_indexed()) };
                 let (_, (generation, latest)) = timeout(ANSWER_WAIT, read).await.map_err(|_| silence())??;
                 newest.note(latest.height);
-                self.index.check_custody().and(self.sender.check_custody())?;
+                self.check_databases()?;
                 self.require_resumed(tenure, &latest)?;
-                if is_asked { self.require_commits(generation, &latest, &mut newest).await } else { Ok(()) }
+                if !is_asked && !is_stalled {
+                    return Ok(());
+                }
+                let commits = self.require_commits(generation, &latest, &mut newest).await;
+                is_stalled = commits.is_err();
+                commits
             };
             let verdict = check.await;
             self.readiness.note_look(verdict.clone());
@@ -128,6 +135,11 @@ impl Adapter {
                 self.readiness.verdict.send_replace(Some((began, verdict)));
             }
         }
+    }
+
+    pub(super) fn check_databases(&self) -> Result<()> {
+        self.index.check_custody().and(self.sender.check_custody())?;
+        self.iso.check_custody()
     }
 
     fn require_resumed(&self, tenure: &Tenure, latest: &Header) -> Result<()> {

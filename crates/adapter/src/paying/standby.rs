@@ -66,7 +66,7 @@ impl Adapter {
     }
 
     async fn keep_checking_warmth(&self) -> Infallible {
-        let (path, mut reported) = (self.config.path(LAST_TENURE), None);
+        let (path, mut reported, mut has_paid) = (self.config.path(LAST_TENURE), None, false);
         loop {
             let mut verdict = self.require_warm().await;
             if let (Ok(()), Ok(noted)) = (&verdict, fs::read(&path)) {
@@ -80,6 +80,10 @@ impl Adapter {
                     Err(problem) => verdict = Err(problem),
                 }
             }
+            if let (Ok(()), Err(lack)) = (&verdict, self.require_copies()) {
+                has_paid = has_paid || self.may_have_paid().await;
+                verdict = if has_paid { Err(lack) } else { Ok(()) };
+            }
             let kind = Some(verdict.as_ref().err().map(|problem| problem.kind));
             match &verdict {
                 _ if std::mem::replace(&mut reported, kind) == kind => {}
@@ -89,6 +93,11 @@ impl Adapter {
             self.readiness.note_look(verdict);
             sleep(CHECK_INTERVAL).await;
         }
+    }
+
+    /// Until some adapter has raised a fence, there are no messages to copy.
+    async fn may_have_paid(&self) -> bool {
+        !matches!(timeout(CHECK_WAIT, self.read_fences()).await, Ok(Ok((_, fences))) if fences.values().all(|fence| *fence == 0))
     }
 
     fn leave_standby(&self) {
@@ -125,7 +134,8 @@ impl Adapter {
     /// Whether nothing but its fences keeps the adapter from paying.
     async fn require_warm(&self) -> Result<()> {
         let check = async {
-            self.sender.check_custody()?;
+            self.check_databases()?;
+            self.iso.remembered.require_whole()?;
             self.read_fresh(Index::span).await?;
             self.require_five_days().await.map(drop)
         };

@@ -32,6 +32,24 @@ tests:
           - { labels: '{alertname="AccountRanDry", severity="page"}', value: 1 }
           - { labels: '{alertname="PaymentsExpire", severity="page"}', value: 1 }
 
+  - name: a standby that does not copy, one without banks, and a recall that is not taken
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_adapter_ready{instance="a", member="0"}', values: 1+0x60 }
+      - { series: 'switchyard_adapter_undelivered_notices{instance="a", counterparty="B"}', values: 1+0x60 }
+      - { series: 'switchyard_adapter_undelivered_notices{instance="a", counterparty="C"}', values: 0+0x60 }
+      - { series: 'switchyard_adapter_standby{instance="b", member="0"}', values: 1+0x60 }
+      - { series: 'switchyard_adapter_mirrored{instance="b", member="0"}', values: 0+0x60 }
+      - { series: 'switchyard_adapter_delivery_failures_total{instance="b"}', values: 0+0x60 }
+      - { series: 'switchyard_adapter_standby{instance="c", member="0"}', values: 1+0x60 }
+      - { series: 'switchyard_adapter_mirrored{instance="c", member="0"}', values: 0+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="StandbyDoesNotCopy", severity="warning"}', value: 1 }
+          - { labels: '{alertname="NoticesUndelivered", severity="warning"}', value: 1 }
+
   - name: troubles that last
     interval: 30s
     input_series:

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OpenFlags, Transaction, params};
 use switchyard_client::{FileError, now};
 use switchyard_types::{AccountId, Timestamp};
@@ -24,16 +25,19 @@ const UNSTATED: &str = "it must state each bank's former BICs and accounts, or a
     directory export` on the folder of the adapter that has run longest, and give every adapter that file. If no bank has ever \
     left or changed its BIC, a clearing id or an account, only add `full_history = true` as the first line";
 
-struct Known {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Known {
     /// In the order in which they were first listed, each with its BIC and the time at which a directory first lacked it.
-    accounts: Vec<(String, u32, Option<i64>)>,
+    pub(super) accounts: Vec<(String, u32, Option<i64>)>,
     /// Each with a BIC.
-    clearing_ids: Vec<(String, String)>,
+    pub(super) clearing_ids: Vec<(String, String)>,
     /// Each BIC with one that it has replaced.
+    #[borsh(skip)]
     replacements: Vec<(String, String)>,
+    #[borsh(skip)]
     addresses: BTreeMap<String, String>,
     /// For each BIC, its bank's permanent id.
-    ids: BTreeMap<String, String>,
+    pub(super) ids: BTreeMap<String, String>,
 }
 
 /// Makes sure that the `file` at `path` keeps all that earlier ones have said, and notes what it adds.
@@ -45,9 +49,15 @@ pub fn admit(data: &Path, path: &Path, file: &File, histories: &[History]) -> Re
         Ok(()) => note(transaction, file, histories).map(Ok),
         lack => Ok(lack),
     };
+    change(data, update)?.map_err(|lack| FileError::new(path, lack))
+}
+
+pub(super) fn change<T>(
+    data: &Path,
+    update: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
+) -> Result<T, FileError> {
     let own = data.join(DATABASE);
-    let checked = database::open(&own, "PRAGMA synchronous = FULL", TABLES)?.write(update);
-    checked.map_err(database::damaged(&own))?.map_err(|lack| FileError::new(path, lack))
+    database::open(&own, "PRAGMA synchronous = FULL", TABLES)?.write(update).map_err(database::damaged(&own))
 }
 
 /// The text of the directory in an adapter's `folder`, with all that the adapter remembers of earlier ones. It changes nothing.
@@ -79,7 +89,7 @@ fn former(account: u32, dropped: Option<i64>) -> FormerAccount {
 }
 
 impl Known {
-    fn read(database: &Connection) -> rusqlite::Result<Self> {
+    pub(super) fn read(database: &Connection) -> rusqlite::Result<Self> {
         let pairs = |table: &str| -> rusqlite::Result<Vec<(String, String)>> {
             if !database.table_exists(None, table)? {
                 return Ok(Vec::new());
@@ -97,7 +107,7 @@ impl Known {
         })
     }
 
-    fn check(&self, histories: &[History]) -> Result<(), String> {
+    pub(super) fn check(&self, histories: &[History]) -> Result<(), String> {
         for (bic, id) in &self.ids {
             let (place, history) = place_of(histories, bic).map(|place| (place, &histories[place]))?;
             if place != place_of(histories, id)? {

@@ -1,6 +1,7 @@
 //! The banks, by their names and their accounts. Its record or `directory.toml` states each one's whole [history](History), so all adapters
 //! know the same of a bank, whenever they were started.
 
+mod copy;
 mod enrolled;
 mod file;
 mod history;
@@ -15,11 +16,12 @@ use std::sync::Arc;
 use switchyard_client::FileError;
 use switchyard_types::{AccountId, Timestamp};
 
+pub use self::copy::Remembered;
 use self::enrolled::Address;
 pub use self::enrolled::{Enrolled, enrolment_orders};
 use self::file::{File, full};
 pub use self::history::History;
-pub use self::known::export_directory;
+pub use self::known::{Known, export_directory};
 use super::courier::Courier;
 use crate::config::Config;
 use crate::problem::{Kind, Result, require};

@@ -5,10 +5,12 @@ use switchyard_client::now;
 use switchyard_iso20022::message::Origin;
 use switchyard_iso20022::notice::NOTICE_BYTES_MAX;
 use switchyard_iso20022::xml::Writer;
-use switchyard_types::{AccountId, PublicKey};
+use switchyard_types::{AccountId, Digest, PublicKey, Timestamp};
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
+use super::Delivery;
+use super::delivery::CHECKED_NOTICES_MAX;
 use super::signing::{Evidence, Signing};
 use super::store::{self, Cursor, Kept, Row};
 use crate::caller::Caller;
@@ -21,6 +23,10 @@ use crate::time;
 
 static NOTICE: BodyRule = BodyRule::new(&[DELIVERY_TYPE], NOTICE_BYTES_MAX + (1 << 10));
 static CHECK: BodyRule = BodyRule::new(&[DELIVERY_TYPE], size_of::<(AccountId, PublicKey)>());
+static NOTICE_CHECK: BodyRule = BodyRule::new(
+    &[DELIVERY_TYPE],
+    size_of::<u32>() + CHECKED_NOTICES_MAX * size_of::<(Digest, Timestamp)>(),
+);
 
 /// A message from another bank about a settled payment between you.
 #[derive(Serialize, ToSchema)]
@@ -79,7 +85,10 @@ pub async fn get_notices(
             Some(Cursor { number: number.parse().ok()?, stamp: stamp.parse().ok()? })
         })
     };
-    let cursor = query.after.as_deref().map_or(Some(Cursor::default()), read);
+    let cursor = match query.after.as_deref() {
+        Some("now") => Some(store.end()?),
+        after => after.map_or(Some(Cursor::default()), read),
+    };
     let mut cursor =
         cursor.ok_or_else(|| Kind::Malformed.because("`after` is not a cursor of these messages"))?;
     let (mut commits, mut notices) = (store.commits(), Vec::new());
@@ -115,6 +124,10 @@ pub async fn take_notice(State(adapter): Shared, request: Request) -> Result<Sta
     received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
 }
 
+pub async fn check_notices(State(adapter): Shared, request: Request) -> Result<Vec<u8>> {
+    adapter.lacking_notices(from_peer(&NOTICE_CHECK, request).await?)
+}
+
 /// For a receiver that may not read the account.
 pub async fn check_key(State(adapter): Shared, request: Request) -> Result<StatusCode> {
     let (account, key): (AccountId, PublicKey) = from_peer(&CHECK, request).await?;
@@ -125,10 +138,16 @@ pub async fn check_key(State(adapter): Shared, request: Request) -> Result<Statu
 }
 
 /// An admi.007, since a pacs.002 would pass for the status of the payment.
-pub fn acknowledgement(origin: &Origin, is_delivered: bool) -> String {
-    let (code, words) = match is_delivered {
-        true => ("COMP", "The other bank's adapter has the message."),
-        false => ("PDNG", "The message is stored, and is delivered once the other bank's adapter answers."),
+pub fn acknowledgement(origin: &Origin, delivery: Delivery) -> String {
+    let (code, words) = match delivery {
+        Delivery::Taken => ("COMP", "The other bank's adapter has the message."),
+        Delivery::Refused => (
+            "PDNG",
+            "The message is stored. It was refused, as your adapter's log shows, and is tried again.",
+        ),
+        Delivery::Unanswered => {
+            ("PDNG", "The message is stored, and is delivered once the other bank's adapter answers.")
+        }
     };
     Writer::document("admi.007.001.01", "RctAck", |out| {
         out.nest("MsgId", |out| {

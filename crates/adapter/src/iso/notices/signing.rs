@@ -12,7 +12,7 @@ use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 
 /// It is a signature of the account and the notice's digest.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Signing {
     pub account: AccountId,
     pub key: PublicKey,
@@ -20,7 +20,7 @@ pub struct Signing {
 }
 
 /// What a receiver keeps of it.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Evidence {
     pub signing: Signing,
     /// The account had the key at this block. An institution that may not read the account has only its sender's word.
@@ -55,11 +55,13 @@ impl Adapter {
         digest: Digest,
     ) -> Result<Evidence> {
         let Signing { account, key, signature } = signing;
+        let unsigned =
+            "the message is not signed with the present key of one of its sender's present accounts";
         require!(
-            self.iso.directory().bank(sender)?.has(account)
+            self.iso.directory().bank(sender).is_ok_and(|bank| bank.has(account))
                 && key.verifies(&self.notice_context(), &encode(&(account, digest)), &signature),
             Forbidden,
-            "the message is not signed for an account of {sender}"
+            "{unsigned}"
         );
         let (is_its_key, height) = match Box::pin(self.client.latest_account(account, Proofs::Checked)).await
         {
@@ -68,11 +70,7 @@ impl Adapter {
             }
             read => read.map(|(height, read)| (read.key == key, Some(height)))?,
         };
-        require!(
-            is_its_key,
-            Forbidden,
-            "the message is not signed with the key that account {account} has now"
-        );
+        require!(is_its_key, Forbidden, "{unsigned}");
         Ok(Evidence { signing, height })
     }
 }

@@ -1,4 +1,6 @@
 //! The notices that the adapter has sent and received, in `notices.db`.
+//!
+//! Rows are only appended, and dropped for their age, so every cursor stays good. A sent notice has the state of its last row.
 
 use std::path::Path;
 use std::time::Duration;
@@ -21,18 +23,19 @@ const TABLES: &str = "
         evidence BLOB NOT NULL);
     CREATE INDEX IF NOT EXISTS by_digest ON notices (digest);
     CREATE INDEX IF NOT EXISTS by_tag ON notices (tag)";
-const PAGE_NOTICES_MAX: u32 = 50;
+pub const PAGE_NOTICES_MAX: usize = 50;
+const ROWS: &str = "SELECT number, stamp, time, state, digest, account, tag, message, evidence FROM notices";
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 pub enum State {
     Received = 0,
     Unsent = 1,
-    /// The other adapter has taken it or has refused it.
+    /// The other adapter has taken it. Release 0.9.0 also gives this to one that was refused.
     Sent = 2,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Kept {
     pub digest: Digest,
     /// That of the member's bank which has sent or received it.
@@ -58,9 +61,16 @@ pub struct Cursor {
     pub stamp: i64,
 }
 
+enum Change {
+    /// It is left out if the store knows as much of the notice.
+    Add(Kept, State, Timestamp),
+    /// It is left out if that is the sent notice's state.
+    Turn(Kept, State),
+}
+
 pub struct Store {
     readers: Readers,
-    writer: Writer<(Kept, State, Timestamp)>,
+    writer: Writer<Vec<Change>>,
     keeping: Duration,
 }
 
@@ -68,8 +78,8 @@ impl Store {
     pub fn open(data: &Path, keeping: Duration) -> Result<Self, FileError> {
         let database = database::open(&data.join("notices.db"), "PRAGMA synchronous = FULL", TABLES)?;
         let (readers, mut ages) = (database.readers(), Ages::new(keeping));
-        let writer = Writer::start("notices", database, move |transaction, all| {
-            all.iter().try_for_each(|(kept, state, time)| put(transaction, kept, *state, *time))?;
+        let writer = Writer::start("notices", database, move |transaction, all: &[Vec<Change>]| {
+            all.iter().flatten().try_for_each(|change| apply(transaction, change))?;
             let newest = transaction.query_row("SELECT max(number) FROM notices", [], |row| row.get(0))?;
             ages.note(transaction, newest)?;
             let bounds = [Ages::held_for(transaction, keeping)?, time::ago(keeping, now()).0 as i64];
@@ -82,56 +92,137 @@ impl Store {
         self.writer.commits.clone()
     }
 
-    pub async fn keep(&self, kept: Kept, state: State) -> Result<()> {
-        self.writer.write((kept, state, now())).await
+    pub async fn add(&self, kept: Kept, state: State) -> Result<()> {
+        self.writer.write(vec![Change::Add(kept, state, now())]).await
+    }
+
+    /// Notes whether the other adapter has a sent notice.
+    pub async fn note(&self, kept: Kept, is_taken: bool) -> Result<()> {
+        self.writer.write(vec![Change::Turn(kept, if is_taken { State::Sent } else { State::Unsent })]).await
     }
 
     /// A copy has the age of its original.
-    pub async fn copy(&self, Row { kept, state, time, .. }: Row) -> Result<()> {
-        self.writer.write((kept, state, time)).await
+    pub async fn copy(&self, rows: Vec<Row>) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        self.writer
+            .write(rows.into_iter().map(|row| Change::Add(row.kept, row.state, row.time)).collect())
+            .await
     }
 
-    /// Whether this store may have had the `row` and dropped it. A bank would then take its copy for a new notice.
-    pub fn may_have_dropped(&self, row: &Row) -> bool {
-        row.time < time::ago(self.keeping, now())
+    /// Whether this store may have had a notice of this `time` and dropped it. A bank would then take its copy for a new one.
+    pub fn may_have_dropped(&self, time: Timestamp) -> bool {
+        time < time::ago(self.keeping, now())
     }
 
-    /// How many of the account's notices with this tag are not the one with this `digest`.
-    pub fn others(&self, Kept { digest, account, tag, .. }: &Kept, are_received: bool) -> Result<u32> {
+    pub fn has_received(&self, digest: Digest) -> Result<bool> {
+        let sql = "SELECT 1 FROM notices WHERE digest = ? AND state = ?";
+        Ok(!self.readers.query(sql, params![digest.0, State::Received as i64], |_| Ok(()))?.is_empty())
+    }
+
+    pub fn sent(&self, digest: Digest) -> Result<Option<Kept>> {
+        let sql = format!("{ROWS} WHERE digest = ? AND state != ? LIMIT 1");
+        Ok(self
+            .readers
+            .query(&sql, params![digest.0, State::Received as i64], read)?
+            .pop()
+            .map(|row| row.kept))
+    }
+
+    /// The texts of the account's notices with this tag that are not the one with this `digest`.
+    pub fn others(
+        &self,
+        Kept { digest, account, tag, .. }: &Kept,
+        are_received: bool,
+    ) -> Result<Vec<String>> {
         let sql =
-            "SELECT count(*) FROM notices WHERE tag = ? AND account = ? AND digest != ? AND (state = ?) = ?";
+            "SELECT message FROM notices WHERE tag = ? AND account = ? AND digest != ? AND (state = ?) = ?
+            GROUP BY digest";
         let values = params![tag.0, account.0, digest.0, State::Received as i64, are_received];
-        Ok(self.readers.query(sql, values, |row| row.get(0))?.remove(0))
+        Ok(self.readers.query(sql, values, |row| row.get(0))?)
     }
 
-    /// The next notices, in this `state` or in any. It begins again if it does not know the cursor.
+    /// The next rows, in this `state` or in any. It begins again if it does not know the cursor.
     pub fn page(&self, state: Option<State>, after: Cursor) -> Result<Vec<Row>> {
-        let sql = "SELECT number, stamp, time, state, digest, account, tag, message, evidence FROM notices
-            WHERE state = coalesce(?, state)
-            AND number > coalesce((SELECT number FROM notices WHERE number = ? AND stamp = ?), 0) ORDER BY number LIMIT ?";
-        let values = params![state.map(|state| state as i64), after.number, after.stamp, PAGE_NOTICES_MAX];
-        Ok(self.readers.query(sql, values, |row| {
-            let (number, stamp, time, state, digest, account, tag, message): (_, _, i64, u8, _, _, _, _) =
-                row.try_into()?;
-            let (digest, account, tag) = (Digest(digest), AccountId(account), Tag(tag));
-            Ok(Row {
-                place: Cursor { number, stamp },
-                time: Timestamp(time as u64),
-                state: [State::Received, State::Unsent, State::Sent][usize::from(state)],
-                kept: Kept { digest, account, tag, message, evidence: decode(row, 8)? },
-            })
-        })?)
+        let sql = format!(
+            "{ROWS} WHERE state = coalesce(?, state)
+            AND number > coalesce((SELECT number FROM notices WHERE number = ? AND stamp = ?), 0) ORDER BY number LIMIT ?"
+        );
+        let values =
+            params![state.map(|state| state as i64), after.number, after.stamp, PAGE_NOTICES_MAX as i64];
+        Ok(self.readers.query(&sql, values, read)?)
+    }
+
+    /// The cursor after all rows.
+    pub fn end(&self) -> Result<Cursor> {
+        let last = self.readers.query(&format!("{ROWS} ORDER BY number DESC LIMIT 1"), [], read)?.pop();
+        Ok(last.map(|row| row.place).unwrap_or_default())
+    }
+
+    pub fn check_custody(&self) -> Result<()> {
+        Ok(self.readers.check_custody()?)
     }
 }
 
-/// Two banks at one adapter have a notice twice, as sent and as received. A new state takes a new row, so that a standby hears of it.
-fn put(transaction: &Transaction, kept: &Kept, state: State, time: Timestamp) -> rusqlite::Result<()> {
-    let (Kept { digest, account, tag, message, evidence }, state) = (kept, state as i64);
-    let outdated = "DELETE FROM notices WHERE digest = ?1 AND state != ?2 AND ?3 NOT IN (state, ?2)";
-    transaction.execute(outdated, params![digest.0, state, State::Received as i64])?;
-    let insert = "INSERT INTO notices SELECT NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8
-        WHERE NOT EXISTS (SELECT * FROM notices WHERE digest = ?4 AND state = ?3)";
+fn read(row: &rusqlite::Row) -> rusqlite::Result<Row> {
+    let (number, stamp, time, state, digest, account, tag, message): (_, _, i64, u8, _, _, _, _) =
+        row.try_into()?;
+    let (digest, account, tag) = (Digest(digest), AccountId(account), Tag(tag));
+    Ok(Row {
+        place: Cursor { number, stamp },
+        time: Timestamp(time as u64),
+        state: [State::Received, State::Unsent, State::Sent][usize::from(state)],
+        kept: Kept { digest, account, tag, message, evidence: decode(row, 8)? },
+    })
+}
+
+/// Two banks at one adapter have a notice twice, as sent and as received.
+fn apply(transaction: &Transaction, change: &Change) -> rusqlite::Result<()> {
+    let (Change::Add(kept, state, _) | Change::Turn(kept, state)) = change;
+    let Kept { digest, account, tag, message, evidence } = kept;
+    let states: Vec<i64> = transaction
+        .prepare_cached("SELECT state FROM notices WHERE digest = ?1 AND (state = ?2) = ?3 ORDER BY number")?
+        .query_map(params![digest.0, State::Received as i64, *state == State::Received], |row| row.get(0))?
+        .collect::<Result<_, _>>()?;
+    let state = *state as i64;
+    let time = match change {
+        Change::Add(.., time) if states.iter().all(|its| *its < state) => *time,
+        Change::Turn(..) if states.last() != Some(&state) => now(),
+        _ => return Ok(()),
+    };
     let stamp = (rand::random::<u64>() >> 1) as i64;
     let values = params![stamp, time.0 as i64, state, digest.0, account.0, tag.0, message, encode(evidence)];
-    transaction.execute(insert, values).map(drop)
+    transaction.execute("INSERT INTO notices VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)", values).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::DAY;
+
+    fn kept(name: u8) -> Kept {
+        let (digest, tag) = (Digest([name; 32]), Tag([0; 16]));
+        Kept { digest, account: AccountId(0), tag, message: name.to_string(), evidence: None }
+    }
+
+    fn after(store: &Store, cursor: Cursor) -> Vec<(u8, State)> {
+        store.page(None, cursor).unwrap().iter().map(|row| (row.kept.digest.0[0], row.state)).collect()
+    }
+
+    #[tokio::test]
+    async fn a_delivery_spoils_no_cursor_and_neither_a_repeat_nor_a_copy_adds_a_row() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path(), DAY).unwrap();
+        store.add(kept(1), State::Received).await.unwrap();
+        store.add(kept(2), State::Unsent).await.unwrap();
+        let cursor = store.end().unwrap();
+        for is_taken in [false, true, true, false, true] {
+            store.note(kept(2), is_taken).await.unwrap();
+            store.add(kept(2), State::Unsent).await.unwrap();
+            store.copy(store.page(None, Cursor::default()).unwrap()).await.unwrap();
+        }
+        assert_eq!(after(&store, cursor), [(2, State::Sent), (2, State::Unsent), (2, State::Sent)]);
+        assert_eq!(store.others(&kept(3), false).unwrap(), ["2"]);
+    }
 }

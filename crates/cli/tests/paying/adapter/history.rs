@@ -32,6 +32,29 @@ pub fn hurry(calendar: &Calendar, dir: &str, days: u32) {
     super::service::edit_database(&index, &hurry);
 }
 
+/// Validators that have just started may prune on, and an index that waits at its gap then asks again. No other gap may come up.
+fn accept_as_it_grows(adapter: &Adapter) {
+    let blocks = |command: &str| {
+        let name = command.split_once("accept-gap ")?.1.split_once(" --dir")?.0;
+        let [first, last, _hash] = Vec::from_iter(name.split('-'))[..] else { return None };
+        first.parse::<u64>().ok().zip(last.parse::<u64>().ok())
+    };
+    let mut accepted: Option<(u64, u64)> = None;
+    super::eventually(|| {
+        let status = adapter.get("/v1/status");
+        if let Some(named) = blocks(&status.body).filter(|named| Some(*named) != accepted) {
+            let has_grown = |(first, last)| named.0 == first && named.1 > last;
+            assert!(accepted.is_none_or(has_grown), "{named:?} after {accepted:?}");
+            // The command is refused if the gap has just grown again.
+            let words = status.body.rsplit('`').nth(1).unwrap().split(' ').skip(1);
+            std::process::Command::new(env!("CARGO_BIN_EXE_switchyard")).args(words).output().unwrap();
+            accepted = Some(named);
+        }
+        (status.status == 200).then_some(())
+    });
+    assert!(accepted.is_some(), "the adapter has gone on unasked");
+}
+
 #[test]
 fn an_adapter_pays_only_if_it_has_all_keys_or_its_gap_is_accepted() {
     let mut calendar = Calendar::start(Some(1));
@@ -72,7 +95,7 @@ fn an_adapter_pays_only_if_it_has_all_keys_or_its_gap_is_accepted() {
         let adapter = start(&calendar, dir);
         if dir != "kept" {
             adapter.pay("unused", &order).fails(503, "history_missing");
-            adapter.accept_gaps();
+            accept_as_it_grows(&adapter);
         }
         assert_eq!(adapter.pay("newest", &order).json(200)["repeat"], dir != "lost");
         adapter.get("/v1/feed?after=0").fails(410, "too_old");

@@ -88,6 +88,79 @@ fn an_adapter_that_comes_back_as_the_standby_hands_over_what_its_successor_lacks
     assert_eq!(read(&first, &cursor).unwrap().0, [2]);
 }
 
+fn await_words(standby: &Http, words: &str) {
+    eventually(|| standby.get("/v1/status").body.contains(words).then_some(()));
+}
+
+/// The new fence ends a payment that is on its way, after which the first adapter doubts its account's key.
+#[test]
+fn an_adapter_that_is_deposed_while_it_pays_copies_its_successors_messages() {
+    let (net, banks) = (start_net(), Banks::new());
+    let folder = &net.folder;
+    let (a, [first, second]) =
+        (banks.start(folder, 0, "a"), ["1", "2"].map(|dir| stand_by(&banks, folder, 1, dir)));
+    take_over(&banks, 1, &first);
+    std::thread::scope(|scope| {
+        for payer in 1..5u32 {
+            let first = &first;
+            let is_paid = move |number: u32| {
+                send(first, &pacs_009(B, A, &uetr(payer * 100_000 + number)).replace("5.00", "0.01"))
+                    .contains("ACSC")
+            };
+            scope.spawn(move || (0..).take_while(|number| is_paid(*number)).count());
+        }
+        eventually(|| read(&a, "0").filter(|(all, _)| all.len() > 4));
+        take_over(&banks, 1, &second);
+    });
+    pay(&a, [A, B], 1);
+    await_inbox_messages(&first, &[1]);
+}
+
+#[test]
+fn a_standby_that_cannot_copy_is_not_called_ready_but_can_be_promoted() {
+    let (net, banks) = (start_net(), Banks::new());
+    let (b, second) = (banks.start(&net.folder, 1, "b"), stand_by(&banks, &net.folder, 1, "2"));
+    await_words(&second, "It is ready to take over");
+    drop(b);
+    let third = stand_by(&banks, &net.folder, 1, "3");
+    await_words(&third, "not ready to take over: it does not copy");
+    take_over(&banks, 1, &third);
+}
+
+#[test]
+fn a_standby_whose_directory_lacks_a_former_account_is_neither_promoted_nor_started_again() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let folder = &net.folder;
+    drop(banks.start(folder, 1, "b"));
+    banks.directory = banks.directory.replace("EUR = 1,", "EUR = 9,");
+    let (_first, whole) = (banks.start(folder, 1, "b"), banks.stated());
+    banks.forget();
+    let second = stand_by(&banks, folder, 1, "2");
+    await_words(&second, "it drops account 1");
+    promote(&second).unwrap().fails(503, "unavailable");
+    drop(second);
+    let start =
+        || Adapter::try_start(folder.command("adapter --member 1 --dir 2 --listen 127.0.0.1:0 --standby"));
+    assert!(start().err().unwrap().to_string().contains("it drops account 1"));
+    folder.write("2/directory.toml", &whole);
+    take_over(&banks, 1, &start().unwrap());
+}
+
+#[test]
+fn an_adapter_is_neither_ready_nor_promoted_once_any_of_its_databases_has_failed() {
+    let (net, banks) = (start_net(), Banks::new());
+    for name in ["inbox", "outbox", "notices"] {
+        let dirs = [name.to_string(), format!("{name}-standby")];
+        let (first, second) =
+            (banks.start(&net.folder, 1, &dirs[0]), stand_by(&banks, &net.folder, 1, &dirs[1]));
+        await_words(&second, "It is ready to take over");
+        dirs.iter()
+            .for_each(|dir| std::fs::remove_file(net.folder.path(format!("{dir}/data/{name}.db"))).unwrap());
+        first.get("/v1/status").fails(503, "database");
+        promote(&second).unwrap().fails(500, "database");
+    }
+}
+
 /// Its successor may have had the older one and dropped it, and the bank would take it for a new request.
 #[test]
 fn a_standby_hands_over_no_recall_that_is_older_than_recalls_are_kept() {

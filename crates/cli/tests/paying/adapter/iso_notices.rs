@@ -4,7 +4,7 @@ use serde_json::Value;
 use switchyard_crypto::{Context, Purpose};
 use switchyard_types::{AccountId, TestKey, encode};
 
-use super::iso_banks::{A, B, Banks, C};
+use super::iso_banks::{A, B, Banks, C, pacs_009, uetr};
 use super::messages::{SETTLED, expect, message, send};
 use super::service::{Adapter, Http};
 use super::{eventually, start_net};
@@ -91,6 +91,80 @@ fn a_recall_outlasts_both_adapters_and_its_repeat_mends_a_lost_database() {
     let b = banks.start(&net.folder, 1, "new");
     expect(&send(&a, &recall), DELIVERED);
     assert_eq!(read(&b, &mut cursor), [recall]);
+}
+
+#[test]
+fn a_delivered_recall_comes_again_by_itself_to_a_bank_that_has_lost_its_database() {
+    let (net, banks) = (start_net(), Banks::new());
+    let ([a, b], recall) = (pay(&net, &banks), sample("056"));
+    expect(&send(&a, &recall), DELIVERED);
+    drop(b);
+    let await_recall = |dir| {
+        let b = banks.start(&net.folder, 1, dir);
+        assert_eq!(eventually(|| read(&b, &mut "0-0".into()).pop()), recall);
+    };
+    await_recall("new");
+    drop(a);
+    let _restarted = banks.start(&net.folder, 0, "a");
+    await_recall("newer");
+}
+
+/// At first only the sender's directory has its new account.
+#[test]
+fn a_pending_recall_outlasts_a_new_account_and_a_refusal() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let ([a, b], recall) = (pay(&net, &banks), sample("056"));
+    banks.directory = banks.directory.replace("EUR = 0,", "EUR = 8,");
+    drop(a);
+    let a = banks.start(&net.folder, 0, "a");
+    expect(&send(&a, &recall), "<StsCd>PDNG<");
+    drop((a, b));
+    banks.directory = banks.directory.replace("EUR = 8, USD = 4", "EUR = 16, USD = 12");
+    let (_a, b) = (banks.start(&net.folder, 0, "a"), banks.start(&net.folder, 1, "b"));
+    assert_eq!(eventually(|| read(&b, &mut "0-0".into()).pop()), recall);
+}
+
+#[test]
+fn a_recall_in_utf_16_is_listed_as_utf_8_and_the_list_can_begin_now() {
+    let (net, banks) = (start_net(), Banks::new());
+    let ([a, b], recall, mut cursor) = (pay(&net, &banks), sample("056"), "now".to_string());
+    expect(&send(&a, &recall.replace("C-56", "C-55")), DELIVERED);
+    assert!(read(&b, &mut cursor).is_empty() && recall.contains("UTF-8"));
+    let wide = format!("\u{feff}{}", recall.replace("UTF-8", "UTF-16"));
+    let wide = Vec::from_iter(wide.encode_utf16().flat_map(u16::to_le_bytes));
+    expect(&a.call("POST", "/v1/iso20022/messages", &wide).unwrap().body, DELIVERED);
+    assert_eq!(read(&b, &mut cursor), [recall]);
+}
+
+#[test]
+fn one_banks_recalls_leave_room_for_the_next_bank_of_a_chain() {
+    let (net, banks) = (start_net(), Banks::new());
+    let ([a, b], c) = (pay(&net, &banks), banks.start(&net.folder, 2, "c"));
+    expect(&send(&b, &pacs_009(B, C, &uetr(0))), SETTLED);
+    (0..16).for_each(|number| {
+        expect(&send(&a, &sample("056").replace("C-56", &format!("C-{number}"))), DELIVERED)
+    });
+    expect(&send(&c, &sample("029").replace(B, C).replace(A, B)), DELIVERED);
+}
+
+#[test]
+fn a_stranger_learns_nothing_of_a_payment_from_the_routes_for_peers() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [a, b] = pay(&net, &banks);
+    let height = a.pay("key", &super::json::order(0, 2, "1.00")).json(200)["height"].as_u64().unwrap();
+    let ask = |bank: &Http, route: &str, body: Vec<u8>| {
+        let stranger = bank.with("content-type", "application/octet-stream");
+        let reply = stranger.call("POST", &format!("/v1/peer/{route}"), &body).unwrap();
+        (reply.status, reply.body)
+    };
+    for text in [String::new(), message("008", 0)] {
+        let at = |height: u64| ask(&a, "redeliveries", encode(&(height, 0u32, [0u8; 32], &text)));
+        (1..=height).for_each(|height| assert_eq!(at(height), at(1_000_000)));
+    }
+    let unsigned = |text: String| ask(&b, "notices", encode(&(0u32, [0u8; 32], [0u8; 64], text)));
+    let answers = [("", ""), ("10.50", "10.51"), ("-000000000000", "-000000000001")]
+        .map(|(old, new)| unsigned(sample("056").replace(old, new)));
+    assert!(answers.iter().all(|its| *its == answers[0] && its.0 == 403), "{answers:?}");
 }
 
 #[test]

@@ -154,6 +154,31 @@ fn on_a_network_that_prunes_at_once_an_adapter_goes_on_with_the_archive_or_five_
     assert_eq!(calendar.balance(3), OPENING + 5);
 }
 
+#[test]
+fn an_adapter_that_waits_at_a_gap_serves_its_feed_and_settled_repeats_however_long_it_was_away() {
+    let mut calendar = Calendar::start(None);
+    let adapter = start(&calendar, "--dir own --timeout 100");
+    adapter.pay("known", &rent()).json(200);
+    let cursor = adapter.get("/v1/feed").json(200)["cursor"].as_str().unwrap().to_string();
+    calendar.run("transfer --from 3 --to 2 --amount 7").done();
+    assert_eq!(adapter.follow(&mut cursor.clone()).len(), 1);
+    drop(adapter);
+    let height = calendar.run("transfer --from 3 --to 2 --amount 8").done()["height"].clone();
+    prune(&mut calendar, &height, 4);
+    for days in [0, 6] {
+        calendar.pass(days * DAY);
+        calendar.run("transfer --from 8 --to 9 --amount 1").done();
+        let adapter = start(&calendar, "--dir own --timeout 100");
+        adapter.await_gaps();
+        let page = adapter.get(&format!("/v1/feed?after={cursor}")).json(200);
+        assert_eq!((page["entries"].as_array().unwrap().len(), &page["more"]), (1, &true.into()));
+        let rest = format!("/v1/feed?after={}", page["cursor"].as_str().unwrap());
+        adapter.get(&rest).fails(503, "history_missing");
+        assert_eq!(adapter.pay("known", &rent()).json(200)["repeat"], true);
+        adapter.pay("new", &rent()).fails(503, "history_missing");
+    }
+}
+
 /// Validators that have not restarted still prove the headers of their last blocks, even of pruned ones.
 #[test]
 fn one_command_accepts_all_that_a_quiet_network_has_just_pruned() {

@@ -14,6 +14,8 @@ use serde_json::Value;
 pub struct Adapter {
     pub process: Child,
     pub http: Http,
+    /// Its metrics and probes, if it serves those.
+    pub pages: Option<Http>,
 }
 
 impl Adapter {
@@ -38,7 +40,9 @@ impl Adapter {
             process.wait().unwrap();
             return Err(said);
         };
-        Ok(Self { process, http: Http { address: address.into(), headers: Vec::new(), tls: None } })
+        let at = |address: &str| Http { address: address.into(), headers: Vec::new(), tls: None };
+        let pages = said["http_url"].as_str().map(|url| at(url.trim_start_matches("http://")));
+        Ok(Self { process, http: at(address), pages })
     }
 }
 

@@ -15,7 +15,8 @@ use crate::calendar::{Calendar, DAY};
 /// The fourth stays down. With it, a moment's silence of the slowest moves the others' median, and they then agree on a time.
 fn stall() -> (Calendar, Adapter) {
     let mut calendar = Calendar::of(start_net());
-    let adapter = start_adapter(&calendar.net.folder, 0, "a");
+    let line = "adapter --member 0 --dir a --listen 127.0.0.1:0 --listen-http 127.0.0.1:0";
+    let adapter = Adapter::start(calendar.net.folder.command(line));
     adapter.pay("first", &order(0, 1, "0.01")).json(200);
     calendar.net.processes.kill_all();
     for (validator, days) in (0..3).zip(0..) {
@@ -47,6 +48,12 @@ fn an_adapter_is_not_ready_while_anybodys_payment_waits_on_a_stalled_network() {
         assert_a_payment_waits(&calendar);
         status().body.contains("commits nothing").then_some(())
     });
+    // The checks that nobody has asked for come meanwhile.
+    for _ in 0..2 {
+        assert_a_payment_waits(&calendar);
+        let metrics = adapter.pages.as_ref().unwrap().get("/metrics").body;
+        assert!(metrics.contains("switchyard_adapter_ready{member=\"0\"} 0"), "{metrics}");
+    }
     calendar.net.processes.kill_all();
     calendar.net.start_all();
     calendar.net.folder.run("transfer --from 8 --to 9 --amount 1").done();
