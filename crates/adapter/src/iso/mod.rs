@@ -123,11 +123,6 @@ impl Iso {
         self.directory().bank(name).map_or(name, |bank| &bank.bic).into()
     }
 
-    /// How many of the notices that this adapter has sent each bank lacks.
-    pub fn undelivered_notices(&self) -> Vec<(String, usize)> {
-        self.notices.count_undelivered()
-    }
-
     pub fn check_custody(&self) -> crate::problem::Result<()> {
         self.inbox.check_custody().and(self.outbox.check_custody()).and(self.notices.store.check_custody())
     }

@@ -72,8 +72,7 @@ fn fill(page: &mut Registry, adapter: &Adapter) {
         failures.get_or_create(&[("counterparty", bic.into())]).inc_by(count);
     }
     page.register("delivery_failures", "Failed dials of, and calls to, a bank's adapter", failures);
-    let undelivered =
-        adapter.iso.undelivered_notices().into_iter().filter(|_| adapter.require_active().is_ok());
+    let undelivered = adapter.undelivered_notices().into_iter();
     let undelivered = gauges(undelivered.map(|(bic, count)| ([("counterparty", bic.into())], count as f64)));
     page.register(
         "undelivered_notices",

@@ -47,6 +47,16 @@ impl Adapter {
         }
     }
 
+    /// How many sent notices each bank lacks. A standby answers for none.
+    pub fn undelivered_notices(&self) -> BTreeMap<String, usize> {
+        let mut counts = BTreeMap::from_iter(self.iso.directory().banks().map(|bank| (bank.bic.clone(), 0)));
+        if self.require_active().is_ok() {
+            let queues = self.iso.notices.queues.lock();
+            counts.extend(queues.iter().map(|(bank, queue)| (bank.clone(), queue.lock().count_lacking())));
+        }
+        counts
+    }
+
     /// Brings the queues up to the next rows of the store. False if there are none.
     async fn queue_notices(
         self: &Arc<Self>,

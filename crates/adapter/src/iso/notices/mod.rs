@@ -52,11 +52,6 @@ impl Notices {
     pub fn open(data: &Path, keeping: Duration) -> Result<Self, FileError> {
         Ok(Self { store: Store::open(data, keeping)?, queues: Queues::default() })
     }
-
-    /// How many sent notices each bank lacks.
-    pub fn count_undelivered(&self) -> Vec<(String, usize)> {
-        self.queues.lock().iter().map(|(bank, queue)| (bank.clone(), queue.lock().count_lacking())).collect()
-    }
 }
 
 /// The text is stored and listed in UTF-8. None unless its declaration names another encoding.
