@@ -73,7 +73,9 @@ def test_lists_of_submissions_and_reads_keep_their_order_and_no_error_hides_a_re
 
 
 @pytest.mark.parametrize("name", [None, "invoice+rest"])
-def test_a_submission_that_cannot_be_sent_takes_its_place_in_a_list(cluster: Cluster, name: str | None) -> None:
+def test_a_submission_that_cannot_be_sent_takes_its_place_in_a_list(
+    cluster: Cluster, name: str | None
+) -> None:
     key = cluster.network.genesis.test_account_key
     lines = [Transfer(1, 2, 1, "r" * 35, tag=uuid.uuid4()) for _ in range(1 if name else 2000)]
     with Client(cluster.network) as client:
