@@ -19,7 +19,7 @@ The machine's load was between 70 and 400 on 32 cores. No run showed a fork, a d
 
 | Check | Cause |
 |---|---|
-| The network stayed stopped after a loss that kept a validator's key. | **The product.** The checker restarted that validator before `submit` had named it, as a crash would. It never copies the loss's block, since its checkpoint has retired a key that sealed it. It is [a known issue](../../scripts/known-issues/open/restart_during_a_rollback_that_keeps_its_key.py). The checker now follows the runbook. |
+| The network stayed stopped after a loss that kept a validator's key. | **The product.** The checker restarted that validator before `submit` had named it, as a crash would. It never copies the loss's block, since its checkpoint has retired a key that sealed it. It [has since been mended](../bugs/a-restart-during-a-rollback-that-keeps-its-key.md). The checker now follows the runbook. |
 | Attestations named no era, in six runs. | Those builds lacked the rule, so this only shows that the check can fail. |
 | An `ACSC`, a `conflict` and a kept key had no block, once each. | The checker. Each rested on a lost chain's last blocks, which no follower saw. |
 | A second decision ended in `not_stalled`. | The checker. Two empty validators had caught up late, and had sealed the first decision. |

@@ -26,6 +26,8 @@ A decision names a base, and the running processes that are to seal it. No other
 Suppose that the chain went on after the draft. The quorum that sealed the next block shares an honest validator with any quorum that seals the decision. If that validator sealed the decision first, it votes no more in that epoch.
 If it sealed the block first, it is either the same process, which refuses, or a later one, which the decision does not name. So a decision that was never needed can never be carried out.
 
+A rollback may [give up a seal by name](a-rollback-builds-only-on-final-blocks.md), which changes nothing here: a draft cannot name a seal that comes after it.
+
 A seal also binds its process against rival decisions. If the epoch ends in another block, the process takes a new name, so no decision that was drafted before readmits it.
 
 Members, the command `recover` and validators all judge a decision by [one function](../../crates/types/src/chain/judgement.rs), each with what it knows. It refuses a decision that leaves out a key, a change of members or a recovery of any chain that its caller remembers.
@@ -56,11 +58,12 @@ So a checker that has seen version 5 leaves its chain only for a handoff at or a
 The second count cannot be met if the members that a loss has undone are a quorum, and those are just the ones that could fork. So with the approvals of more than f present members, a quorum of the members that the decision leaves is enough too.
 Its seals must all be by keys that the checker knows and counts. No approval signs those members, so the recovery must be sealed by the members, and under the fault model, that the checker's own chain has had at the decision's base.
 That chain must have reached the base's epoch by the same recoveries, since it cannot know those members otherwise.
+If the base has ended its epoch, its header names them, and the approvals sign its hash. Validators [keep that decision for good](the-proof-of-a-rollback-is-kept-for-good.md).
 
 After a loss that keeps validator keys or retirements, one more epoch ends by itself to make such a handoff. It begins an era, so that every checkpoint keeps it.
 
 Before version 5 a loss could go back to replaced keys for good. A checker of those versions therefore also goes over if more than f of its present keys have sealed the recovery, or approved a decision that names what it undoes.
-From version 5 on, that convinces only a validator whose own disk holds the recovery, and the members' commands, which must act before the handoff exists.
+From version 5 on, and for any rollback that names that version, that convinces only a validator whose own disk holds the recovery, and the members' commands, which must act before the handoff exists.
 
 ## What this does not cover
 

@@ -402,12 +402,27 @@ impl Chain {
 
     /// The same, and the handoffs that `source` has shown, which may not have been checked.
     pub async fn take_handoffs(&self, source: &Api) -> Result<(bool, Handoffs), Setback> {
-        let taken = self.take_recovery_from(self.root.clone(), identity, source).await;
+        let Showing { is_taken, handoffs, rollbacks } = self.take_showing(source, None).await?;
+        let is_passed = |recovery| self.epochs.read().handoffs().has_passed(recovery);
+        if is_taken || handoffs.iter().filter_map(Handoff::recovery).all(is_passed) {
+            return Ok((is_taken, handoffs));
+        }
+        // An earlier rollback may have undone the members that this client knows. A later one may have superseded that in turn.
+        let mut has_moved = false;
+        for number in 0..rollbacks.min(ROLLBACK_PROOFS_MAX) {
+            has_moved |= self.take_showing(source, Some(number)).await.is_ok_and(|its| its.is_taken);
+        }
+        Ok((has_moved, if has_moved { self.take_showing(source, None).await?.handoffs } else { handoffs }))
+    }
+
+    /// Of the chain that `source` holds, or of its proof of that `rollback`.
+    async fn take_showing(&self, source: &Api, rollback: Option<u32>) -> Result<Showing, Setback> {
+        let taken = self.take_recovery_from(self.root.clone(), identity, source, rollback).await;
         match &self.below_root {
             // The recovery may have given up what the checkpoint pins. Only the present keys vouch for it, so
             // nothing is believed that other keys have signed on the way from the genesis.
-            Some(genesis) if !matches!(taken, Ok((true, _))) => {
-                self.take_recovery_from(genesis.clone(), EpochChain::pinned, source).await
+            Some(genesis) if !taken.as_ref().is_ok_and(|its| its.is_taken) => {
+                self.take_recovery_from(genesis.clone(), EpochChain::pinned, source, rollback).await
             }
             _ => taken,
         }
@@ -433,11 +448,15 @@ impl Chain {
         mut theirs: EpochChain,
         adopt: fn(EpochChain) -> EpochChain,
         source: &Api,
-    ) -> Result<(bool, Handoffs), Setback> {
+        rollback: Option<u32>,
+    ) -> Result<Showing, Setback> {
         let known = self.epochs.read().newest_recovery();
-        let (mut handoffs, mut decision) = (Handoffs::default(), None);
+        let (mut handoffs, mut decision, mut rollbacks) = (Handoffs::default(), None, 0);
         loop {
-            let page = handoffs_after(theirs.current().epoch, source).await?;
+            let request =
+                HandoffsRequest { known_epoch: theirs.current().epoch.0, rollback, ..Default::default() };
+            let page = source.clone().get_handoffs(request).await?.into_inner();
+            rollbacks = page.rollbacks.max(rollbacks);
             let decoded: Result<Vec<Handoff>, _> =
                 page.handoffs.iter().map(|handoff| decode(handoff)).collect();
             handoffs.extend(decoded?);
@@ -481,7 +500,7 @@ impl Chain {
             *epochs = adopt(theirs);
             self.seats.set(self.directory.members(&epochs));
         }
-        Ok((epochs.newest_recovery() != known, handoffs))
+        Ok(Showing { is_taken: epochs.newest_recovery() != known, handoffs, rollbacks })
     }
 
     /// If `handoff` is a recovery's, what was proved from its height on may no longer be canonical.
@@ -537,6 +556,18 @@ impl Chain {
         }
         Ok(proved)
     }
+}
+
+/// A liar could name any number.
+const ROLLBACK_PROOFS_MAX: u32 = 64;
+
+/// What came of the handoffs that a source has shown.
+struct Showing {
+    /// The proved epochs have gone over to another recovery.
+    is_taken: bool,
+    handoffs: Handoffs,
+    /// How many [proofs of rollbacks](switchyard_types::RollbackProof) the source has.
+    rollbacks: u32,
 }
 
 fn ends_before(Handoff { header: last, .. }: &Handoff, header: &Header) -> bool {

@@ -87,6 +87,7 @@ pub fn sample_status() -> EngineStatus {
             height: Height(0),
             block: Digest::ZERO,
         },
+        certified: None,
         turn: None,
         key: None,
         attests: false,

@@ -527,7 +527,7 @@ fn a_cursor_at_an_undone_rival_is_refused_although_the_canonical_blocks_are_prun
     let mut doomed = doomed_in_version_4();
     doomed.back_up(&doomed.pay(2)["height"]);
     doomed.pay(3);
-    doomed.recover(&ALL);
+    doomed.recover_in_the_old_version();
     let line = "adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100";
     let (adapter, recovery) = (Adapter::start(doomed.net.folder.command(line)), height_of_recovery(&doomed));
     adapter.accept_gaps();
@@ -625,7 +625,7 @@ fn a_cursor_that_cannot_be_checked_after_a_rollback_of_version_4_is_too_old() {
     doomed.back_up(&doomed.pay_each(3..6)["height"]);
     witness.pay("undone", &rival_order()).json(200);
     witness.get("/v1/payments/undone").json(200);
-    doomed.recover(&ALL);
+    doomed.recover_in_the_old_version();
     witness.await_gaps();
     let newcomer = start(&doomed, "newcomer");
     newcomer.await_gaps();

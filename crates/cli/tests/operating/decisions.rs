@@ -10,7 +10,7 @@ use tokio::runtime::Runtime;
 
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
-use crate::recovery::{approve, await_stall_from};
+use crate::recovery::{approve, await_stall_from, roll_back_in_the_old_version};
 use crate::suspension::{assert_waits_for_its_member, forget_orders, lose};
 
 #[test]
@@ -115,20 +115,20 @@ fn only_the_newest_operator_keys_approve_a_rollback() {
     assert_eq!(doomed.run("balance 1").done()["balance"], 1001);
 }
 
-/// Validators of release 0.8.0 count by the keys of the kept block.
 #[test]
-fn before_version_5_a_rollback_needs_a_quorum_of_the_old_operator_keys_and_one_of_the_new() {
+fn a_rollback_of_a_chain_in_version_4_takes_the_newest_operator_keys_and_names_version_5() {
     let mut doomed = after_two_new_operator_keys_of(in_version_4());
     doomed.restore(&ALL);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
     doomed.run("recover propose decision.json --accept-loss").done();
     assert_validators_refuse_the_founding_keys(&doomed, "decision.json");
-    approve(&doomed.net.folder, "recover approve decision.json");
-    for key in ["--key 1.key", "--key 2.key"] {
-        doomed.run("recover submit decision.json").fails(1, "must also approve it with the key");
-        approve_with(&doomed, "decision.json", &[key]);
-    }
+    let mut lowered: Value = serde_json::from_str(&doomed.net.folder.read("decision.json")).unwrap();
+    lowered["motion"]["undone"]["version"] = json!(4);
+    doomed.net.folder.write("lowered.json", &lowered.to_string());
+    doomed.run("recover approve lowered.json --accept-risk --member 0").fails(1, "must name version 5");
+    approve_with(&doomed, "decision.json", &["--member 0", "--key 1.key", "--key 2.key"]);
     doomed.run("recover submit decision.json").done();
+    assert_eq!(active_version(&doomed.net.folder), FormatVersion::V5);
     doomed.run("account freeze 6 --member 2 --key 2.key").done();
     assert_eq!(doomed.run("balance 1").done()["balance"], 1001);
 }
@@ -429,7 +429,7 @@ fn active_version(folder: &Folder) -> FormatVersion {
 
 /// The backups are of version 3. So many validators hold the proof of each freeze that it is believed on their word.
 #[test]
-fn a_rollback_activates_no_version_and_brings_back_no_order_that_an_earlier_rollback_has_undone() {
+fn a_rollback_activates_version_5_and_brings_back_no_order_that_an_earlier_rollback_has_undone() {
     let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
     let lose = |doomed: &mut Doomed, file: &str| {
         doomed.await_height(&doomed.pay(2)["height"]);
@@ -437,8 +437,12 @@ fn a_rollback_activates_no_version_and_brings_back_no_order_that_an_earlier_roll
         doomed.restore(&ALL);
         await_stall_from(&doomed.net.folder, &ALL, &json!(1));
         doomed.run(&format!("recover propose {file} --accept-loss")).done();
-        approve(&doomed.net.folder, &format!("recover approve {file}"));
-        doomed.run(&format!("recover submit {file}")).done();
+        if file == "first.json" {
+            roll_back_in_the_old_version(&doomed.net.folder, file);
+        } else {
+            approve(&doomed.net.folder, &format!("recover approve {file}"));
+            doomed.run(&format!("recover submit {file}")).done();
+        }
         let frozen = [4, 8, 12].map(|its| doomed.run(&format!("balance {its}")).done()["frozen"] == true);
         (active_version(&doomed.net.folder), frozen)
     };
@@ -448,7 +452,7 @@ fn a_rollback_activates_no_version_and_brings_back_no_order_that_an_earlier_roll
     assert_eq!(lose(&mut doomed, "first.json"), (FormatVersion::V3, [false; 3]));
     doomed.run("account freeze 8 --member 0").done();
     doomed.run("upgrade now --to 4 --timeout 120").done();
-    assert_eq!(lose(&mut doomed, "second.json"), (FormatVersion::V4, [false, true, true]));
+    assert_eq!(lose(&mut doomed, "second.json"), (FormatVersion::V5, [false, true, true]));
     assert_ne!(doomed.run("balance 12").done()["key"], key);
 }
 
@@ -734,7 +738,7 @@ fn a_replaced_key_that_only_an_undone_block_proves_does_not_pay_after_a_second_r
     doomed.run(&format!("{rekey} --member 0")).done();
     await_orders(&doomed.net.folder, 0);
     draft_rollback(&mut doomed, "first.json", &[0]);
-    doomed.run("recover submit first.json").done();
+    roll_back_in_the_old_version(&doomed.net.folder, "first.json");
     doomed.run("upgrade now --to 4 --timeout 120").done();
     doomed.run("upgrade now --to 5 --timeout 120").done();
     doomed.await_height(&doomed.pay(2)["height"]);

@@ -14,7 +14,7 @@ use switchyard_types::*;
 use tokio::runtime::Runtime;
 
 use crate::fixture::*;
-use crate::recovery::{approve, assert_nothing_follows, await_stall_from};
+use crate::recovery::{approve, assert_nothing_follows, await_stall_from, roll_back_in_the_old_version};
 
 pub const ALL: [u16; 4] = [0, 1, 2, 3];
 
@@ -106,6 +106,15 @@ impl Doomed {
         let (paid, time) = (paid.clone(), *time);
         self.kept = crate::decisions::submit(self, "decision.json")["height"].take();
         assert_nothing_follows(&self.net.folder, restored, &paid, &self.kept, time);
+    }
+
+    /// Goes back to all the backups as release 0.8.0 did, and so stays in their version.
+    pub fn recover_in_the_old_version(&mut self) {
+        self.net.processes.kill_all();
+        self.restore(&ALL);
+        await_stall_from(&self.net.folder, &ALL, &self.backed_up.0);
+        self.kept = self.run("recover propose old.json --accept-loss").done()["height"].take();
+        roll_back_in_the_old_version(&self.net.folder, "old.json");
     }
 
     /// The `height` and `block` to which the last recovery sends a feed back, if this `credit` is the last canonical one.
@@ -607,6 +616,7 @@ fn a_rollback_lists_its_sealed_blocks_for_every_checker_and_follower() {
         write(list);
         folder.run("recover show decision.json").fails(1, "misstates");
     }
+    folder.run("recover approve decision.json --member 0 --accept-risk").fails(1, "list the blocks");
     write(json!(sealed));
     folder.run("recover show decision.json").done();
     approve(folder, "recover approve decision.json");

@@ -16,6 +16,12 @@ fn upgraded() -> Net {
 
 /// `start` starts one validator, and so many `members` approve the decision.
 fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16) {
+    restore(net, start);
+    accept_loss(&net.folder, members);
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+}
+
+fn restore(net: &mut Net, start: impl Fn(&mut Net, u16)) {
     net.processes.kill_all();
     let backups = Net::unpack_of("0.6.0", "jobs");
     for validator in ALL {
@@ -24,15 +30,17 @@ fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16) {
         std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(backup, data)).unwrap();
         start(net, validator);
     }
-    accept_loss(&net.folder, members);
-    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
 }
 
-fn accept_loss(folder: &Folder, members: u16) {
+fn propose(folder: &Folder) {
     folder.await_status(|status| {
         ALL.iter().all(|its| status["validators"][usize::from(*its)]["answered"] == true)
             && folder.run("recover propose decision.json --accept-loss").exit == 0
     });
+}
+
+fn accept_loss(folder: &Folder, members: u16) {
+    propose(folder);
     for member in 0..members {
         folder.run(&format!("recover approve decision.json --member {member} --accept-risk")).done();
     }
@@ -44,7 +52,10 @@ fn no_member_gets_the_number_of_an_undone_newcomer() {
     let net = &mut upgraded();
     admit(net, 4);
     net.folder.await_status(|status| status["voters"] == 5);
-    go_back(net, |net, validator| net.processes.start(ValidatorId(validator)).unwrap(), 5);
+    restore(net, |net, validator| net.processes.start(ValidatorId(validator)).unwrap());
+    propose(&net.folder);
+    crate::recovery::roll_back_in_the_old_version(&net.folder, "decision.json");
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
     net.folder.await_status(|status| status["voters"] == 4);
     assert_eq!(net.folder.run("status").json["versions"]["active"], 3);
     net.folder.run("member now --admit too-early").fails(1, "Activate it first");

@@ -45,6 +45,34 @@ pub fn await_stall_from(folder: &Folder, validators: &[u16], paid: &Value) -> Va
     status["network_height"].clone()
 }
 
+/// Turns the draft in `file` into the rollback that release 0.8.0 made, which names no version and keeps nothing. Every member
+/// approves that with its first operator key, and the validators carry it out.
+pub fn roll_back_in_the_old_version(folder: &Folder, file: &str) {
+    let mut draft: Value = serde_json::from_str(&folder.read(file)).unwrap();
+    let mut motion: Decision = serde_json::from_value(draft["motion"].take()).unwrap();
+    motion.undone = Undone { version: None, sealed: None, salvage: Salvage::default(), ..motion.undone };
+    let network = Network::load(&folder.path("")).unwrap();
+    let (keys, generation) = (network.genesis.test.unwrap(), Generation::first(&network.genesis.id()));
+    let members = (0..(motion.validators.len() + motion.undone.newcomers.len()) as u16).map(ValidatorId);
+    let approvals = members.map(|its| (its, motion.approve(generation, &keys.key(TestKey::Operator(its)))));
+    let approved = Approved { approvals: approvals.collect(), motion };
+    draft["motion"] = json!(approved.motion);
+    // The file lists the keys of the kept chain, and not the newest.
+    draft.as_object_mut().unwrap().remove("operators");
+    draft["approvals"] =
+        approved.approvals.iter().map(|(member, its)| (member.to_string(), json!(its))).collect();
+    folder.write(file, &draft.to_string());
+    folder.await_status(|status| {
+        folder.with_client(async |client, _| {
+            for validator in approved.motion.named() {
+                client.recover(validator, &approved).await.ok();
+            }
+        });
+        status["network_height"].as_u64() > Some(approved.motion.base.height.0)
+    });
+    folder.run(&format!("recover submit {file}")).done();
+}
+
 /// Whether a validator has sent it unasked, and it has changed nothing. A validator nudges the leader whenever a read has waited
 /// long, and its step of an import can come after the import's end.
 fn is_idle(Entry { submission, outcomes, .. }: &Entry) -> bool {

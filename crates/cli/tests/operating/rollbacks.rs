@@ -242,15 +242,10 @@ fn neither_approvals_nor_an_offline_order_outlive_their_generation() {
 
 #[test]
 fn neither_outlives_an_ordinary_rollback_in_version_3() {
-    use_old_signatures_after(Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000)), |doomed| {
-        doomed.net.processes.kill_all();
-        doomed.restore(&ALL);
-        await_stall_from(&doomed.net.folder, &ALL, &json!(1));
-        doomed.run("recover propose decision.json --accept-loss").done();
-        approve(&doomed.net.folder, "recover approve decision.json");
-        doomed.run("recover approve decision.json --accept-risk --key leaked.key").done();
-        doomed.run("recover submit decision.json").done();
-    });
+    use_old_signatures_after(
+        Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000)),
+        Doomed::recover_in_the_old_version,
+    );
 }
 
 /// A rollback keeps the member's last key. That is its first one again, so the motion would change it once more.
@@ -486,7 +481,9 @@ fn replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_t
     }
     start(&mut doomed, &[0, 1, 2]);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
-    assert_eq!(decide(&doomed, "decision.json", "")["undone"]["validator_keys"], json!([0, 1, 2]));
+    let proposed = doomed.run("recover propose decision.json --accept-loss").done();
+    assert_eq!(proposed["undone"]["validator_keys"], json!([0, 1, 2]));
+    crate::recovery::roll_back_in_the_old_version(&doomed.net.folder, "decision.json");
     assert_eq!(balance(), 1001);
 }
 
@@ -574,7 +571,7 @@ fn a_rollback_that_goes_back_before_the_upgrade_carries_the_upgrade() {
     let genesis = read_genesis(&folder.path("genesis.json")).unwrap();
     let [upgraded, recovered] = ["upgraded.json", "recovered.json"]
         .map(|file| read_checkpoint(&folder.path(file), &genesis).unwrap());
-    assert_eq!(recovered.current().version, FormatVersion::V3);
+    assert_eq!(recovered.current().version, FormatVersion::V5);
     assert_eq!(recovered.place_of(upgraded.generation().mark()), GenerationPlace::Superseded);
     folder.run(pay).done();
     assert_eq!(folder.run("balance 1").done()["balance"], paid);

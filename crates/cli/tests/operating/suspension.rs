@@ -85,7 +85,8 @@ fn each_members_accounts_wait_for_that_member_and_the_commands_say_so() {
 fn a_backup_of_version_4_with_an_earlier_rollback_is_suspended_only_by_a_rollback_of_version_5() {
     let mut doomed = Doomed::of(Net::in_version(FormatVersion::V4, 4, 1000));
     doomed.await_height(&doomed.pay(5)["height"]);
-    lose(&mut doomed);
+    doomed.net.folder.resumes_members = false;
+    doomed.recover_in_the_old_version();
     doomed.back_up(&doomed.pay(2)["height"]);
     doomed.run("upgrade now --to 5 --timeout 120").done();
     doomed.await_height(&doomed.pay(3)["height"]);

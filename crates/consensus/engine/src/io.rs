@@ -86,7 +86,8 @@ pub enum Input {
         start: StartId,
         /// Present if the members have approved it.
         approved: Option<Box<Decision>>,
-        /// The chain that an approved rollback keeps, if the validator has yet to come so far. It is for the links.
+        /// The chain that an approved decision keeps, if the validator has yet to come so far, and that decision or a recovery
+        /// on the way gives up another. It is for the links.
         kept: Option<Box<EpochChain>>,
     },
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.

@@ -126,6 +126,9 @@ pub struct EngineStatus {
     pub evidence: Vec<Equivocation>,
     /// These are what a decision to recover is drafted from.
     pub frontier: Frontier,
+    /// Its newest certified proposal. A validator that does not say runs release 0.9.0, and lets no rollback give its seal up.
+    #[serde(default)]
+    pub certified: Option<Frontier>,
     /// The encoded headers that only its seal covers, newest first and in hexadecimal. They prove which of the other
     /// validators' seals lie under its own.
     pub sealed_headers: Vec<String>,

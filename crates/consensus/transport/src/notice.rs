@@ -4,13 +4,13 @@
 //! The dialler proves its chain from the genesis, and that chain must list the key that it has shown. If a recovery has undone
 //! one of its eras, the answerer then proves its own. So handoffs go to no stranger, and still reach an undone newcomer, whom nobody dials.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use switchyard_types::{
-    Approved, Decision, EpochChain, EpochNumber, Handoff, Handoffs, RecoveryId, Round, ValidatorId,
-    ValidatorSet,
+    Approved, Decision, EpochChain, EpochNumber, Handoff, Handoffs, RecoveryId, RollbackProof, Round,
+    ValidatorId, ValidatorSet,
 };
 
 use crate::hello::{Greeting, LinkError, check_key, handoff_bytes_max};
@@ -29,8 +29,12 @@ pub struct Notice {
 pub struct Noticer {
     /// The decision of this round, if it has been kept.
     pub decision: Box<dyn Fn(Round) -> Option<Approved<Decision>> + Send + Sync>,
+    /// The proof to show a peer with these epochs, if the newest decision would not convince it.
+    pub earlier_proof: Box<ProofFinder>,
     pub take: Box<dyn Fn(Notice) + Send + Sync>,
 }
+
+type ProofFinder = dyn Fn(&EpochChain) -> Option<Arc<RollbackProof>> + Send + Sync;
 
 pub(crate) struct Notices {
     noticer: Noticer,
@@ -60,7 +64,7 @@ impl Notices {
     /// The dialler's part. It proves its chain whatever recovery the peer names, since thieves may have misled a new machine.
     pub async fn open(&self, greeting: &mut Greeting<'_>, peer: ValidatorId) -> Result<(), LinkError> {
         greeting.read::<Option<RecoveryId>>(size_of::<Option<RecoveryId>>()).await?;
-        self.give(greeting).await?;
+        self.give(greeting, None).await?;
         self.take(greeting, peer).await.map(drop)
     }
 
@@ -71,35 +75,45 @@ impl Notices {
         // A chain that merely lies behind may be all that the thief of a replaced key can show.
         let is_stray =
             |its: &Handoff| its.begins_era() && self.held.lock().iter().all(|own| own.header != its.header);
-        if theirs
-            .zip(ours)
-            .is_some_and(|(theirs, ours)| !theirs.has_passed(ours) && theirs.iter().any(is_stray))
+        if let Some((theirs, ours)) = theirs.zip(ours)
+            && !theirs.handoffs().has_passed(ours)
+            && theirs.handoffs().iter().any(is_stray)
         {
-            self.give(greeting).await?;
+            let earlier = (self.noticer.earlier_proof)(&theirs);
+            self.give(greeting, earlier.as_deref()).await?;
             // The peer closes the connection once it has read all that.
             greeting.read::<()>(0).await.ok();
         }
         Ok(())
     }
 
-    async fn give(&self, greeting: &mut Greeting<'_>) -> Result<(), LinkError> {
+    async fn give(
+        &self,
+        greeting: &mut Greeting<'_>,
+        earlier: Option<&RollbackProof>,
+    ) -> Result<(), LinkError> {
         for place in 0.. {
-            let handoff = self.held.lock().get(place).cloned();
+            let handoff = match earlier {
+                Some(proof) => proof.epochs.handoffs().get(place).cloned(),
+                None => self.held.lock().get(place).cloned(),
+            };
             greeting.write(&handoff).await?;
             if handoff.is_none() {
                 break;
             }
         }
         let round = self.held.lock().recoveries().next_back().map(|its| its.certificate.statement.slot.round);
-        Ok(greeting.write(&round.and_then(&self.noticer.decision)).await?)
+        let decision =
+            earlier.map(|its| its.decision.clone()).or_else(|| round.and_then(&self.noticer.decision));
+        Ok(greeting.write(&decision).await?)
     }
 
-    /// Gives the handoffs that the peer has proved, if it has sent any.
+    /// Gives the chain that the peer has proved, if it has sent one.
     async fn take(
         &self,
         greeting: &mut Greeting<'_>,
         from: ValidatorId,
-    ) -> Result<Option<Handoffs>, LinkError> {
+    ) -> Result<Option<EpochChain>, LinkError> {
         let mut bytes_max = handoff_bytes_max(greeting.epochs.lock().current().committee());
         // A peer that has no other recovery hangs up.
         let Ok(mut next) = greeting.read::<Option<Handoff>>(bytes_max).await else { return Ok(None) };
@@ -123,7 +137,7 @@ impl Notices {
             bytes_max * switchyard_types::KEYS_PER_MEMBER_MAX + switchyard_types::limits::SALVAGE_BYTES_MAX;
         let decision = greeting.read(bytes_max).await?;
         check_key(&epochs, from, greeting.peer_key()).map_err(LinkError::Refused)?;
-        let handoffs = epochs.handoffs().clone();
+        let proved = epochs.clone();
         if greeting.may_learn && epochs.newest_recovery().is_some() {
             leave_given_up_keys(&mut greeting.epochs.lock(), &epochs, Option::as_ref(&decision));
             (self.noticer.take)(Notice { from, epochs, decision });
@@ -131,7 +145,7 @@ impl Notices {
             take(Notice { from, epochs, decision: None });
         }
         tokio::time::sleep(NOTICE_INTERVAL_MIN).await;
-        Ok(Some(handoffs))
+        Ok(Some(proved))
     }
 }
 

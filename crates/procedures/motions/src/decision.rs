@@ -15,7 +15,7 @@ impl Business for Decision {
     const FORMAT: &str = "switchyard recovery";
 
     fn describe(&self) -> String {
-        let Self { epoch, base: Frontier { height, block, .. }, starts, .. } = self;
+        let Self { epoch, base: Frontier { height, block, .. }, .. } = self;
         let rollback = if self.accepts_loss {
             "It ACCEPTS A ROLLBACK: any later block is given up, and its payments are undone although they have receipts"
         } else if self.trusts_answers {
@@ -26,7 +26,7 @@ impl Business for Decision {
         };
         format!(
             "end epoch {epoch} after block {height} ({block}), and go on with {} validators. {rollback}{}",
-            starts.len(),
+            self.named().len(),
             undone_text(self)
         )
     }

@@ -1,7 +1,9 @@
 //! What the file of a decision carries of the chains that it gives up, and last of the one that it keeps.
 
 use serde::{Deserialize, Serialize};
-use switchyard_types::{EpochChain, Genesis, Handoffs, Knowledge, PublicKey, Signature, ValidatorId, encode};
+use switchyard_types::{
+    EpochChain, Finality, Genesis, Handoffs, Knowledge, PublicKey, Signature, ValidatorId, encode,
+};
 use switchyard_user_io::Failure;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -11,18 +13,31 @@ pub struct LostChains {
     handoffs: Vec<String>,
     /// By operator keys of those chains that the file does not list as the members' own.
     pub approvals: Vec<(ValidatorId, Signature)>,
+    /// The encoded proofs of the kept blocks whose certificates only the drafter's receipts hold, in hexadecimal.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    certificates: Vec<String>,
 }
 
 impl LostChains {
-    pub fn new<'a>(chains: impl Iterator<Item = &'a EpochChain>) -> Self {
+    pub fn new<'a>(chains: impl Iterator<Item = &'a EpochChain>, certificates: &[Finality]) -> Self {
         Self {
             handoffs: chains.map(|its| hex::encode(encode(its.handoffs()))).collect(),
             approvals: Vec::new(),
+            certificates: certificates.iter().map(|its| hex::encode(encode(its))).collect(),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.handoffs.is_empty()
+        self.handoffs.is_empty() && self.certificates.is_empty()
+    }
+
+    /// Unchecked.
+    pub fn certificates(&self) -> Result<Vec<Finality>, Failure> {
+        let decode = |text| borsh::from_slice(&hex::decode(text).ok()?).ok();
+        let certificates = self.certificates.iter().map(decode).collect::<Option<_>>();
+        certificates.ok_or_else(|| {
+            Failure::refused("not_borne_out", "a certificate in the decision's file is damaged")
+        })
     }
 
     pub fn check(&self, genesis: &Genesis) -> Result<Vec<EpochChain>, Failure> {

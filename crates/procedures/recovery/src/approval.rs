@@ -3,6 +3,17 @@
 use switchyard_types::{Decision, EpochChain, FormatVersion, Knowledge};
 use switchyard_user_io::Failure;
 
+/// Refuses a rollback of a version before 5, which thieves of replaced keys could use at any later time, and one whose list of
+/// blocks has been cut.
+pub fn require_complete(decision: &Decision) -> Result<(), Failure> {
+    if !decision.accepts_loss || decision.lists_its_base() {
+        return Ok(());
+    }
+    let message = "nothing was signed: a rollback must name version 5 or a later one, and list the blocks that lead to its base. \
+                   Have it proposed again with this release";
+    Err(Failure::refused("not_borne_out", message))
+}
+
 /// Refuses a decision that leaves out a key, a change of members or a recovery of the `checkpoint`. The drafter has `shown`
 /// the chain that it keeps, and those that it gives up.
 pub fn require_covered(

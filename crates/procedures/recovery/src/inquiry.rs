@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use switchyard_client::Client;
 use switchyard_motions::{LostChains, MotionFile};
-use switchyard_types::{Approved, Decision, Finality, Generation, ValidatorId};
+use switchyard_types::{Approved, Decision, Finality, Generation, RollbackProof, ValidatorId};
 use switchyard_user_io::{Destination, Failure, Report, checkpoint};
 use tokio::time::{Instant, sleep};
 
@@ -57,7 +57,13 @@ impl Inquiry {
             findings.require_numbers_known(&decision)?;
         }
         let found = self.with_holds(client, findings.report(&decision), &findings, &decision).await;
-        let (lost, members) = (LostChains::new(findings.chains_to_show()), findings.approvers(&decision));
+        let (lost, members) = (
+            LostChains::new(
+                findings.chains_to_show(),
+                if accept_loss { &findings.certificates } else { &[] },
+            ),
+            findings.approvers(&decision),
+        );
         let report = MotionFile::draft(
             client,
             decision,
@@ -99,6 +105,9 @@ impl Inquiry {
         let findings = submit::run(client, approved, lost, self).await?;
         let recovered = submit::report(decision, &findings);
         let mut epochs = checkpoint::pinned(client, findings.epochs.clone());
+        let approvals = [&approved.approvals[..], &lost.approvals].concat();
+        let all_approvals = approved.with_approvals(&approvals, &epochs.before(decision.epoch).electorate());
+        RollbackProof::new(&epochs, &all_approvals).into_iter().for_each(|proof| epochs.carry(proof.into()));
         chains::pin_sealed(asker, (findings.holder, &mut epochs), decision.base.height).await;
         let report = checkpoint::save(epochs, checkpoint)?.followed_by(recovered);
         Ok(self.with_holds(client, report, &findings, decision).await)
@@ -123,6 +132,7 @@ impl Inquiry {
     pub(crate) async fn findings(&self, client: &Client, lost: &LostChains) -> Result<Findings, Failure> {
         let (genesis, proofs) = (&client.network().genesis, self.receipts.clone());
         let (asker, shown, began) = ((client, self.timeout), lost.check(genesis)?, Instant::now());
+        let certificates = [lost.certificates()?, proofs.clone()].concat();
         loop {
             let findings = Findings::gather(asker, &self.without, &shown).await;
             // Validators that have just started may yet begin to listen, and their links may yet come up.
@@ -131,7 +141,12 @@ impl Inquiry {
                 Err(failure) => failure.is_unavailable(),
             };
             if !may_improve || began.elapsed() > self.timeout {
-                return Ok(findings?.with_receipts(asker, proofs).await.with_orders(asker).await);
+                return Ok(findings?
+                    .with_certificates(certificates)
+                    .with_receipts(asker, proofs)
+                    .await
+                    .with_orders(asker)
+                    .await);
             }
             sleep(DELIVERY_INTERVAL).await;
         }

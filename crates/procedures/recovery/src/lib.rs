@@ -6,7 +6,7 @@
 //! drafter's checkpoint, shows the switch to `raft`.
 //!
 //! The validators check the approvals, and seal one empty block that ends the epoch. A validator refuses a decision that
-//! leaves out a block which it has sealed or knows to be certified.
+//! leaves out a block which it knows to be certified, or one that it has sealed unless a rollback gives that seal up by name.
 
 mod approval;
 mod chains;
@@ -22,9 +22,14 @@ mod summonses;
 
 use std::time::Duration;
 
-pub use self::approval::require_covered;
+use switchyard_types::FormatVersion;
+
+pub use self::approval::{require_complete, require_covered};
 pub use self::inquiry::{Inquiry, Proposal};
 pub use self::outside::Outside;
 
+/// A rollback goes on in this version at least. In an earlier one it would bring back replaced keys and suspend nobody. It must
+/// not name a later one unasked, since that would stop the validators of release 0.9.0 just when a quorum is scarce.
+const ROLLBACK_VERSION_MIN: FormatVersion = FormatVersion::V5;
 /// Validators may first have to catch up, so the decision is given to them again this often.
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);

@@ -23,7 +23,7 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 pub async fn copy_from(client: &Client, inquiry: &Inquiry, findings: &Findings) -> Result<bool, Failure> {
     let (draft, height) = (findings.draft(true, 0), findings.certified.height);
     let (hasty, deadline) = (client.with_timeout(DELIVERY_INTERVAL), Instant::now() + inquiry.timeout);
-    let named: Vec<_> = draft.starts.iter().map(|(validator, _)| *validator).collect();
+    let named = draft.named();
     let draft = Approved { motion: draft, approvals: Vec::new() };
     let mut has_begun = false;
     loop {

@@ -6,11 +6,14 @@ use switchyard_types::EpochChain;
 
 use crate::{Destination, Failure, Report};
 
-/// Pins all of `epochs`, and the sealed blocks of the folder's checkpoint, which validators may since have pruned.
+/// Pins all of `epochs`. It keeps the sealed blocks and the proofs of rollbacks of the folder's checkpoint, which validators may
+/// since have pruned or lost.
 pub fn pinned(client: &Client, epochs: EpochChain) -> EpochChain {
     let mut epochs = epochs.pinned();
     let sealed = client.network().checkpoint.iter().flat_map(EpochChain::sealed);
     sealed.for_each(|header| epochs.pin_sealed(header.clone()));
+    let proofs = client.network().checkpoint.iter().flat_map(EpochChain::rollback_proofs);
+    proofs.for_each(|proof| epochs.carry(proof.clone()));
     epochs
 }
 

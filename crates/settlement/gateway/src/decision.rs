@@ -86,7 +86,9 @@ fn take(context: &Context, request: &RecoverRequest) -> Result<RecoverReply, Ref
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| (context.sources.engine)(Input::Decision(decision.into())));
     if let Some(&(_, start)) = own {
-        let kept = kept.filter(|_| approved.motion.accepts_loss).map(Box::new);
+        // A laggard may have missed a rollback that only its own vote can confirm, and still go by the chain which that gave up.
+        let kept = kept.filter(|its| approved.motion.accepts_loss || held.has_missed_a_recovery_of(its));
+        let kept = kept.map(Box::new);
         let approved = taken.is_ok().then(|| Box::new(approved.motion.clone()));
         (context.sources.engine)(Input::Summoned { start, approved, kept });
     }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use switchyard_store::{Disk, Disks, Preamble, StoreError};
 use switchyard_types::{
     Approved, Decision, Electorate, EpochChain, Generation, Genesis, Handoffs, KEYS_PER_MEMBER_MAX,
-    Knowledge, NetworkId, OrderEvidence, Record, Round, encode,
+    Knowledge, NetworkId, OrderEvidence, Record, RollbackProof, Round, encode,
 };
 
 use crate::Executor;
@@ -17,6 +17,7 @@ use crate::slots::unless_damaged;
 
 const FILE: &str = "epochs";
 const ORDERS_FILE: &str = "orders";
+const PROOFS_FILE: &str = "rollbacks";
 const ORDERS_PAGE_BYTES: usize = 64 << 10;
 /// The number of accounts is rounded up to a multiple of this, so that few votes wait for the file to be written.
 const ACCOUNTS_STEP: u32 = 1 << 10;
@@ -37,6 +38,34 @@ struct Kept {
     epochs: Option<EpochChain>,
     stored: Stored,
     is_unsaved: bool,
+    /// Each with the furthest chain that has held its recovery. Only the members' approvals add one, and none is ever dropped.
+    proofs: Vec<Arc<RollbackProof>>,
+    are_proofs_unsaved: bool,
+}
+
+impl Kept {
+    /// Brings the proofs up to the remembered chain and decisions, before a later recovery displaces either.
+    fn renew_proofs(&mut self, checkpoint: Option<&EpochChain>) {
+        let Some(epochs) = &self.epochs else { return };
+        let decisions = self.proofs.iter().map(|its| &its.decision).chain(&self.stored.decisions);
+        for proof in Vec::from_iter(decisions.filter_map(|its| RollbackProof::new(epochs, its))) {
+            self.take_proof(proof, checkpoint);
+        }
+    }
+
+    fn take_proof(&mut self, proof: RollbackProof, checkpoint: Option<&EpochChain>) {
+        let Some(kept) = self.proofs.iter_mut().find(|its| its.decision.motion == proof.decision.motion)
+        else {
+            self.are_proofs_unsaved = true;
+            return self.proofs.push(proof.into());
+        };
+        let kept = Arc::make_mut(kept);
+        self.are_proofs_unsaved |=
+            join(&mut kept.decision, proof.decision, self.epochs.iter().chain(checkpoint));
+        if is_further(&proof.epochs, &kept.epochs) {
+            (kept.epochs, self.are_proofs_unsaved) = (proof.epochs, true);
+        }
+    }
 }
 
 pub struct Memory {
@@ -55,7 +84,13 @@ impl Memory {
             let whole = || disks.mark.open(name)?.map(|file| file.read(0, file.size()? as usize)).transpose();
             unless_damaged(whole()).map(|bytes| contents(&bytes??, genesis, name))
         };
-        let kept = read(FILE)?.and_then(|bytes| parse(&bytes, genesis)).unwrap_or_default();
+        let mut kept = read(FILE)?.and_then(|bytes| parse(&bytes, genesis)).unwrap_or_default();
+        let known = kept.epochs.clone().unwrap_or_else(|| EpochChain::new(genesis));
+        let encoded = read(PROOFS_FILE)?.and_then(|bytes| borsh::from_slice::<Vec<Vec<u8>>>(&bytes).ok());
+        kept.proofs.extend(
+            encoded.iter().flatten().filter_map(|its| RollbackProof::decode(its, &known).map(Arc::new)),
+        );
+        kept.renew_proofs(None);
         let proofs = read(ORDERS_FILE)?.and_then(|bytes| borsh::from_slice::<Vec<_>>(&bytes).ok());
         let (mut orders, network) = (Orders::default(), genesis.id());
         proofs.into_iter().flatten().for_each(|proof| orders.note(proof, &network, &kept.stored.handoffs));
@@ -73,6 +108,12 @@ impl Memory {
     /// The operator's checkpoint stands in for what a new machine cannot remember.
     #[must_use]
     pub fn with_checkpoint(self, checkpoint: Option<EpochChain>) -> Self {
+        let mut kept = self.kept.lock();
+        for proof in checkpoint.iter().flat_map(EpochChain::rollback_proofs) {
+            kept.take_proof(RollbackProof::clone(proof), checkpoint.as_ref());
+        }
+        kept.renew_proofs(checkpoint.as_ref());
+        drop(kept);
         Self { checkpoint, ..self }
     }
 
@@ -109,7 +150,22 @@ impl Memory {
     }
 
     pub fn decision(&self, round: Round) -> Option<Approved<Decision>> {
-        self.kept.lock().stored.decisions.iter().find(|kept| kept.motion.round() == round).cloned()
+        let kept = self.kept.lock();
+        let mut decisions = kept.proofs.iter().map(|its| &its.decision).chain(&kept.stored.decisions);
+        decisions.find(|its| its.motion.round() == round).cloned()
+    }
+
+    /// Oldest first.
+    pub fn rollback_proofs(&self) -> Vec<Arc<RollbackProof>> {
+        self.kept.lock().proofs.clone()
+    }
+
+    /// One that convinces `checker`, if the remembered chain and its newest decision do not.
+    pub fn earlier_proof_for(&self, checker: &EpochChain) -> Option<Arc<RollbackProof>> {
+        let proof = self.rollback_proofs().into_iter().rfind(|its| its.convinces(checker))?;
+        let suffices =
+            |own: EpochChain| checker.gives_way_to(&own, self.decision_for(own.handoffs()).as_ref());
+        (!self.epochs().is_some_and(suffices)).then_some(proof)
     }
 
     /// That of the newest recovery among these `handoffs`.
@@ -120,13 +176,10 @@ impl Memory {
     /// If `own` and the remembered chain have unrelated recoveries, a live quorum must have chosen `own`.
     pub fn note_epochs(&self, own: EpochChain) {
         let mut kept = self.kept.lock();
-        let is_further = |old: &EpochChain| {
-            old.has_missed_a_recovery_of(&own)
-                || !own.has_missed_a_recovery_of(old) && own.current().epoch > old.current().epoch
-        };
-        if kept.epochs.as_ref().is_none_or(is_further) {
+        if kept.epochs.as_ref().is_none_or(|old| is_further(&own, old)) {
             (kept.stored.handoffs, kept.is_unsaved) = (own.handoffs().clone(), true);
             kept.epochs = Some(own);
+            kept.renew_proofs(self.checkpoint.as_ref());
         }
     }
 
@@ -187,7 +240,11 @@ impl Memory {
 
     /// Its approvals must have been checked. A further copy adds those that the first lacked.
     pub fn note_decision(&self, approved: Approved<Decision>) {
-        let Kept { stored: Stored { decisions, handoffs, .. }, is_unsaved, epochs } = &mut *self.kept.lock();
+        let mut kept = self.kept.lock();
+        if let Some(proof) = kept.epochs.as_ref().and_then(|own| RollbackProof::new(own, &approved)) {
+            kept.take_proof(proof, self.checkpoint.as_ref());
+        }
+        let Kept { stored: Stored { decisions, handoffs, .. }, is_unsaved, epochs, .. } = &mut *kept;
         // Anybody can send unused decisions again, and those must not displace the one that was carried out.
         let carried_out = handoffs.recoveries().next_back().map(|its| its.certificate.statement.slot.round);
         match decisions.binary_search_by_key(&approved.motion.round(), |kept| kept.motion.round()) {
@@ -209,6 +266,7 @@ impl Memory {
     pub fn save(&self) -> Result<(), StoreError> {
         let _turn = self.writing.lock();
         self.save_orders()?;
+        self.save_proofs()?;
         let stored = {
             let mut kept = self.kept.lock();
             if kept.epochs.is_none() || !std::mem::take(&mut kept.is_unsaved) {
@@ -229,12 +287,25 @@ impl Memory {
         self.write(ORDERS_FILE, &proofs).inspect_err(|_| self.orders.lock().is_unsaved = true)
     }
 
+    fn save_proofs(&self) -> Result<(), StoreError> {
+        if !std::mem::take(&mut self.kept.lock().are_proofs_unsaved) {
+            return Ok(());
+        }
+        let proofs = encode(&Vec::from_iter(self.rollback_proofs().iter().map(|its| its.encode())));
+        self.write(PROOFS_FILE, &proofs).inspect_err(|_| self.kept.lock().are_proofs_unsaved = true)
+    }
+
     fn write(&self, name: &str, stored: &[u8]) -> Result<(), StoreError> {
         let draft = format!("{name}.draft");
         let file = self.disk.draft(&draft, &self.network)?;
         file.write(Preamble::BYTES as u64, &[&crc32fast::hash(stored).to_le_bytes()[..], stored].concat())?;
         self.disk.publish(&*file, &draft, name)
     }
+}
+
+fn is_further(new: &EpochChain, old: &EpochChain) -> bool {
+    old.has_missed_a_recovery_of(new)
+        || !new.has_missed_a_recovery_of(old) && new.current().epoch > old.current().epoch
 }
 
 /// Adds the approvals of `copy` to those `kept`, and says whether that has changed them. Nobody can check approvals by
@@ -278,7 +349,7 @@ fn parse(mut stored: &[u8], genesis: &Genesis) -> Option<Kept> {
     // The decisions of releases up to 0.6.0 have another form, which nobody reads any more.
     let stored = Stored { handoffs, accounts, decisions: borsh::from_slice(rest).unwrap_or_default() };
     let epochs = EpochChain::new(genesis).branch(&stored.handoffs).ok()?;
-    Some(Kept { epochs: Some(epochs), stored, is_unsaved: false })
+    Some(Kept { epochs: Some(epochs), stored, ..Kept::default() })
 }
 
 #[cfg(test)]

@@ -4,9 +4,9 @@
 use std::fmt;
 
 use crate::{
-    Account, Approved, Certificate, Committee, Decision, Epoch, EpochChain, EpochNumber, FaultModel,
-    Generation, GenerationMark, Handoff, Height, Precedence, PublicKey, RecoveryId, Signature, Signers,
-    ValidatorId, ValidatorSet,
+    Account, Approved, Certificate, Committee, Decision, Epoch, EpochChain, EpochConfig, EpochNumber,
+    FaultModel, FormatVersion, Generation, GenerationMark, Handoff, Height, Precedence, PublicKey,
+    RecoveryId, Signature, Signers, ValidatorId, ValidatorSet,
 };
 
 /// Each member has one key for each.
@@ -58,42 +58,69 @@ impl EpochChain {
                 let leavers = decision.rollback().map_or_else(Vec::new, |rollback| rollback.salvage.leavers);
                 let stays = |member: &ValidatorId| leavers.iter().all(|its| its.member != *member);
                 // No approval signs those members, and thieves can forge retirements before the recovery.
-                self.has_had_the_sealers_of(decision, &sealing)
+                self.knows_the_sealers_of(decision, theirs, &sealing)
                     && signers.epoch >= sealing.epoch
                     && signers.model == sealing.model
                     && signers.committee().validators().eq(sealing.committee().validators().filter(stays))
+            })
+        };
+        // The approvals sign the key of a member whom the decision's base admits. This chain may never have seen it.
+        let is_admitted = |member: ValidatorId, key: &PublicKey| {
+            approved.is_some_and(|(decision, _)| {
+                member.index() == decision.validators.len()
+                    && self.is_new_in_base(decision, theirs, member, key)
             })
         };
         let confirms = |Handoff { header, certificate }: &Handoff| {
             let signers = theirs.signers(header.epoch).expect("it was checked");
             let seals = || certificate.signatures.iter().map(|(its, _)| (*its, &signers.keys[its.index()]));
             let unretired = seals().filter(|(sealer, key)| !is_retired(*sealer, key)).count();
-            let known = seals().filter(|(sealer, key)| is_known(*sealer, key)).count();
+            let known =
+                seals().filter(|(sealer, key)| is_known(*sealer, key) || is_admitted(*sealer, key)).count();
             unretired >= signers.quorum() && self.has_honest_sealer(theirs, header.epoch, certificate)
                 || known >= signers.quorum() && are_left_by_decision(&signers)
         };
         theirs.handoffs().after(first.header.epoch).iter().any(confirms)
     }
 
-    /// Whether this chain has had the members and the fault model of `sealing` in the epoch that `decision` ends. That is the
-    /// next one if the decision's base has ended its own. Only a chain that has come to that epoch, by the same recoveries,
-    /// knows who they were.
-    fn has_had_the_sealers_of(&self, decision: &Decision, sealing: &Signers) -> bool {
+    /// Whether `sealing` has the members and the fault model of the epoch that `decision` ends. That is the next one if the
+    /// decision's base has ended its own, and the base's header names those. Otherwise only a chain that has come to that
+    /// epoch, by the same recoveries, knows who they were.
+    fn knows_the_sealers_of(&self, decision: &Decision, theirs: &Self, sealing: &Signers) -> bool {
         let until_then = self.before(decision.epoch);
         if self.current().epoch < decision.epoch
             || !until_then.handoffs().generations_passed().eq(decision.follows.iter().copied())
         {
             return false;
         }
-        let is_base =
-            |its: &Handoff| its.header.epoch == decision.epoch && its.header.hash() == decision.base.block;
-        let next = self.handoffs().iter().any(is_base).then(|| decision.epoch.next());
-        [decision.epoch].into_iter().chain(next).filter_map(|epoch| self.epoch_of_era(epoch).ok()).any(
-            |own| {
-                own.model == sealing.model
-                    && own.committee().validators().eq(sealing.committee().validators())
-            },
-        )
+        let own = self.epoch_of_era(decision.epoch).ok().map(|its| &its.config);
+        own.into_iter().chain(theirs.epoch_begun_by_base(decision)).any(|its| {
+            its.model == sealing.model && its.committee().validators().eq(sealing.committee().validators())
+        })
+    }
+
+    /// Present if the base of `decision` ends the decision's own epoch, and this chain holds it. Nobody can forge that header,
+    /// since the approvals sign its hash.
+    fn epoch_begun_by_base(&self, decision: &Decision) -> Option<&EpochConfig> {
+        let last = &self.handoffs().after(decision.epoch).first()?.header;
+        last.next_epoch
+            .as_deref()
+            .filter(|_| last.epoch == decision.epoch && last.hash() == decision.base.block)
+    }
+
+    /// Whether the base of `decision`, which `theirs` holds, gives `member` this `key`, and this chain has never listed it.
+    fn is_new_in_base(
+        &self,
+        decision: &Decision,
+        theirs: &Self,
+        member: ValidatorId,
+        key: &PublicKey,
+    ) -> bool {
+        theirs
+            .epoch_begun_by_base(decision)
+            .is_some_and(|next| next.validators.get(member.index()) == Some(key))
+            && decision.validators.get(member.index()) != Some(key)
+            && !self.has_listed_as(Role::Validator, member, key)
     }
 
     /// The recovery of `theirs` that this decision has made, if more of the present members than can lie have approved it.
@@ -108,21 +135,28 @@ impl EpochChain {
     }
 
     /// Whether more members than can lie have consented to a `recovery` of `theirs`, with keys that are still theirs here: by
-    /// their seals, or by their approvals of the `decision`. That does not show that they have gone on with it.
+    /// their seals, or by their approvals of the `decision`. That does not show that they have gone on with it. Consent
+    /// `counts` by the version that its rollback names in what was signed, since thieves can write any into a header.
     pub(crate) fn has_consented_to(
         &self,
         theirs: &Self,
         recovery: &Handoff,
         decision: Option<&Approved<Decision>>,
+        counts: impl Fn(Option<FormatVersion>) -> bool,
     ) -> bool {
-        let is_sealed = |its: &Handoff| self.has_honest_sealer(theirs, its.header.epoch, &its.certificate);
+        let is_sealed = |its: &Handoff| {
+            counts(its.rollback().and_then(|rollback| rollback.version))
+                && self.has_honest_sealer(theirs, its.header.epoch, &its.certificate)
+        };
         // Present keys have also sealed the handoffs that this chain has given up, and those hand nothing on.
         let hands_on = |parting: &&Handoff| match parting.recovery() {
             Some(its) => !self.handoffs().has_passed(its),
             None => theirs.has_every_era_of(self),
         };
         let is_approved = |Approved { motion, approvals }: &Approved<Decision>| {
-            self.is_given_up_by(motion, theirs, recovery) && self.has_honest_approver(motion, approvals)
+            counts(motion.undone.version)
+                && self.is_given_up_by(motion, theirs, recovery)
+                && self.has_honest_approver(motion, approvals)
         };
         let parting = theirs.handoffs().iter().find(|handoff| !self.holds(handoff));
         is_sealed(recovery)
@@ -152,9 +186,14 @@ impl EpochChain {
         // A decision that finishes a half-sealed one has that one's block as its base.
         let has_made_it = decision.round() == certificate.statement.slot.round
             && [header.parent, header.hash()].contains(&base.block)
-            && decision.validators[..] == sealing.keys[..];
+            && (decision.validators[..] == sealing.keys[..]
+                || theirs
+                    .epoch_begun_by_base(decision)
+                    .is_some_and(|next| next.validators[..] == sealing.keys[..]));
         let goes_back = |member: &ValidatorId| {
-            present.key_of(*member).is_ok_and(|key| *key != sealing.keys[member.index()])
+            let sealing_key = &sealing.keys[member.index()];
+            present.key_of(*member).is_ok_and(|key| key != sealing_key)
+                && !self.is_new_in_base(decision, theirs, *member, sealing_key)
         };
         let members = present.committee().validators();
         let undoes_them = decision.accepts_loss

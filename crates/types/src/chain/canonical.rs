@@ -101,19 +101,23 @@ impl EpochChain {
     }
 
     /// `decision` is the one that a holder of `theirs` shows for its newest recovery. From version 5 on it only says which
-    /// members it leaves. Before that a rollback could go back to replaced keys for good, so its approvals are enough.
+    /// members it leaves. An earlier rollback could go back to replaced keys for good, so a checker that is still in such a
+    /// version takes consent for enough. Consent to a rollback that names version 5 never is, since the members may have dropped it.
     pub fn precedence(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
-        match self.current().version < FormatVersion::V5 {
-            true => self.precedence_by_consent(theirs, decision),
-            false => self.precedence_if(theirs, |_| self.is_confirmed_by(theirs, decision)),
-        }
+        let is_old = |named: Option<FormatVersion>| named < Some(FormatVersion::V5);
+        self.precedence_if(theirs, |recovery| {
+            self.is_confirmed_by(theirs, decision)
+                || is_old(Some(self.current().version))
+                    && self.has_consented_to(theirs, recovery, decision, is_old)
+        })
     }
 
     /// The same for those who carry a recovery out, and so cannot wait for it to be confirmed: a validator whose own disk holds
     /// `theirs`, and the members' commands.
     pub fn precedence_by_consent(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
         self.precedence_if(theirs, |recovery| {
-            self.is_confirmed_by(theirs, decision) || self.has_consented_to(theirs, recovery, decision)
+            self.is_confirmed_by(theirs, decision)
+                || self.has_consented_to(theirs, recovery, decision, |_| true)
         })
     }
 

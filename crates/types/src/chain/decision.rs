@@ -4,6 +4,7 @@
 //! A decision stands for one empty proposal, which ends the epoch. Validators seal that proposal, whether or
 //! not they may vote, so the epoch ends in an ordinary handoff, and checkers of receipts need know no more.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,7 @@ use crate::{
 
 const DECISION: HashDomain = HashDomain::new("switchyard 2 decision");
 const START: HashDomain = HashDomain::new("switchyard 2 start");
+const SEAL_GIVEN_UP: HashDomain = HashDomain::new("switchyard 5 seal given up");
 /// Each generation that a decision comes after counts as so many attempts.
 const ATTEMPTS_PER_GENERATION: u32 = 1 << 12;
 
@@ -66,7 +68,8 @@ pub struct Decision {
     pub epoch: EpochNumber,
     /// The chain keeps this and all before it.
     pub base: Frontier,
-    /// These processes vote in the new epoch. They were running before it began, so none has voted in it.
+    /// These processes vote in the new epoch. They were running before it began, so none has voted in it. After them, a
+    /// rollback names [the seals that it gives up](Self::give_up_seal).
     pub starts: Vec<(ValidatorId, StartId)>,
     /// The members go ahead although too few validators with their own disks answered to rule out a later block.
     pub accepts_loss: bool,
@@ -232,6 +235,29 @@ impl Decision {
                 self.follows.contains(&mark) || self.undone.generations.contains(&mark)
             }
         }
+    }
+
+    /// The validators whose processes it names.
+    pub fn named(&self) -> BTreeSet<ValidatorId> {
+        self.starts.iter().map(|(validator, _)| *validator).collect()
+    }
+
+    /// Lets a `process` seal this rollback although that leaves out its highest `seal`. The approvals then sign that the
+    /// members knew of that very seal. If the chain goes on after the draft, its sealers have higher ones, and still refuse.
+    pub fn give_up_seal(&mut self, process: (ValidatorId, StartId), seal: &Frontier) {
+        self.starts.push(Self::name_of_seal(process, seal));
+    }
+
+    /// The seal of an earlier decision always binds.
+    pub fn gives_up_seal(&self, process: (ValidatorId, StartId), seal: &Frontier) -> bool {
+        self.accepts_loss
+            && !seal.round.is_decided()
+            && self.starts.contains(&Self::name_of_seal(process, seal))
+    }
+
+    /// It has the form of a start, which release 0.9.0 passes over.
+    fn name_of_seal((validator, start): (ValidatorId, StartId), seal: &Frontier) -> (ValidatorId, StartId) {
+        (validator, SEAL_GIVEN_UP.hash_value(&(start, seal)))
     }
 
     pub fn rollback(&self) -> Option<Rollback> {

@@ -4,6 +4,7 @@
 //! enough to check any certificate, and a forger who leaves one out finds no honest signature for the era before.
 
 use std::ops::Deref;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
@@ -11,7 +12,7 @@ use switchyard_crypto::HashDomain;
 use crate::{
     CanonicalBlock, Certificate, Committee, Digest, Electorate, Epoch, EpochConfig, EpochNumber, Era,
     FaultModel, FormatVersion, Frontier, Genesis, Header, Height, NetworkId, ProofError, PublicKey, RETIRED,
-    RecoveryId, Signers, ValidatorId, ValidatorSet,
+    RecoveryId, RollbackProof, Signers, ValidatorId, ValidatorSet,
 };
 
 const CHECKPOINT: HashDomain = HashDomain::new("switchyard 1 checkpoint");
@@ -129,6 +130,8 @@ pub struct EpochChain {
     trusted_from: EpochNumber,
     /// Headers that only a recovery has made final, each after its child. A lost chain may have certified their rivals.
     sealed: Vec<Header>,
+    /// A checkpoint carries these to validators that were not there.
+    rollback_proofs: Vec<Arc<RollbackProof>>,
 }
 
 impl EpochChain {
@@ -141,6 +144,7 @@ impl EpochChain {
             handoffs: Handoffs::default(),
             trusted_from: EpochNumber(0),
             sealed: Vec::new(),
+            rollback_proofs: Vec::new(),
         }
     }
 
@@ -184,6 +188,17 @@ impl EpochChain {
         &self.sealed
     }
 
+    /// Has a checkpoint of this chain carry `proof`, unless it has one of that decision.
+    pub fn carry(&mut self, proof: Arc<RollbackProof>) {
+        if self.rollback_proofs.iter().all(|its| its.decision.motion != proof.decision.motion) {
+            self.rollback_proofs.push(proof);
+        }
+    }
+
+    pub fn rollback_proofs(&self) -> &[Arc<RollbackProof>] {
+        &self.rollback_proofs
+    }
+
     /// This chain as one who had no checkpoint would believe it.
     pub fn unpinned(self) -> Self {
         Self { trusted_from: EpochNumber(0), ..self }
@@ -199,6 +214,7 @@ impl EpochChain {
             handoffs,
             trusted_from: EpochNumber(0),
             sealed: Vec::new(),
+            rollback_proofs: Vec::new(),
         }
     }
 

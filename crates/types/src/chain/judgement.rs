@@ -22,6 +22,8 @@ pub enum Objection {
     ReplacedKey { role: Role, member: ValidatorId },
     #[error("it would give member {member} its seat back without saying so")]
     Leaver { member: ValidatorId },
+    #[error("it lacks the list of the blocks that lead to its base, or misstates them")]
+    UnlistedBase,
     #[error("a validator holds a higher certificate, for block {height}")]
     HigherCertificate { height: Height },
     #[error("its proposal does not lead to the block that it names")]
@@ -62,7 +64,7 @@ pub struct Base {
     pub blocks: Vec<(Height, Digest)>,
     /// Those of earlier decisions that too few have sealed.
     pub rollbacks: Vec<Rollback>,
-    /// The height of the validator's highest seal, if the decision leaves that out.
+    /// The height of the validator's highest seal, if the decision neither keeps that nor [gives it up](Decision::gives_up_seal).
     pub seal_left_out: Option<Height>,
 }
 
@@ -96,6 +98,10 @@ impl Decision {
         lost.iter().try_for_each(|lost| self.cover(lost, knowledge.held))?;
         let pending = knowledge.held.current().config.leavers();
         self.cover_leavers(pending.into_iter().map(|its| its.member), knowledge.held)?;
+        let version = self.undone.version.max(Some(knowledge.held.current().version));
+        if self.accepts_loss && version >= Some(FormatVersion::V5) && !self.lists_its_base() {
+            return Err(Objection::UnlistedBase);
+        }
         knowledge.progress.as_ref().map_or(Ok(()), |progress| self.keep(progress))
     }
 

@@ -1,7 +1,8 @@
 //! Which block is canonical at a height just below a rollback.
 //!
-//! A rollback may build on blocks that were only sealed, and the chain that it gives up may have certified their rivals. So a
-//! certificate proves nothing at those heights, and a rollback of version 5 lists the blocks that it keeps there.
+//! A rollback may build on blocks whose certificates no validator holds. If release 0.9.0 or an earlier one drafted it, the
+//! chain that it gives up may even have certified their rivals. So a certificate proves nothing at those heights, and a
+//! rollback of version 5 lists the blocks that it keeps there.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,12 @@ impl SealedBlocks {
 }
 
 impl Decision {
+    /// Whether its approvals sign a list that ends with its base, which takes version 5. Without one, the chain would record
+    /// none.
+    pub fn lists_its_base(&self) -> bool {
+        self.undone.signed_sealed().is_some_and(|its| its.ends_with(&self.base))
+    }
+
     /// The hashes that it names of the blocks that it keeps.
     pub fn kept_blocks(&self) -> Vec<Digest> {
         let sealed = self.undone.signed_sealed().filter(|its| its.ends_with(&self.base));

@@ -76,13 +76,24 @@ impl History {
         decision: Option<&Decision>,
         change: impl FnOnce(&mut EpochConfig),
     ) -> Self {
+        let recovery = decision.and_then(|its| its.proposal().recovery());
+        self.ended_as(parent, (decision.map_or(Round(0), Decision::round), recovery), change)
+    }
+
+    /// A forger can also put any `recovery` into the header, and seal that in any `round`.
+    pub fn ended_as(
+        &self,
+        parent: Digest,
+        (round, recovery): (Round, Option<Recovery>),
+        change: impl FnOnce(&mut EpochConfig),
+    ) -> Self {
         let (ended, mut longer) = (&self.epochs.current().config, self.paid(0));
         longer.blocks.last_mut().unwrap().parent = parent;
         let mut next = EpochConfig { number: ended.number.next(), ..ended.clone() };
         change(&mut next);
-        next.follow_by(ended, &parent, decision.and_then(|its| its.proposal().recovery()));
+        next.follow_by(ended, &parent, recovery);
         longer.blocks.last_mut().unwrap().next_epoch = Some(next.into());
-        let certificate = longer.certificate(decision.map_or(Round(0), Decision::round));
+        let certificate = longer.certificate(round);
         let handoff = Handoff { header: longer.tip().clone(), certificate };
         longer.epochs.extend(&handoff).unwrap();
         longer

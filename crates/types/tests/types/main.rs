@@ -16,5 +16,6 @@ mod merkle;
 mod network;
 mod orders;
 mod partings;
+mod rollbacks;
 mod succession;
 mod thresholds;

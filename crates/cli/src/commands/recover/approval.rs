@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stderr, stdin};
 
 use switchyard_client::{Network, read_checkpoint};
 use switchyard_motions::Business;
-use switchyard_recovery::require_covered;
+use switchyard_recovery::{require_complete, require_covered};
 use switchyard_types::{Decision, Outcome};
 use switchyard_user_io::{Failure, Report};
 
@@ -13,6 +13,7 @@ use crate::user::signing::ApproveArgs;
 pub fn run(args: ApproveArgs, accepts_risk: bool) -> Result<Report, Failure> {
     let path = args.net.join(Network::CHECKPOINT_FILE);
     args.approve_if::<Decision>(|file, genesis| {
+        require_complete(&file.motion)?;
         if path.exists() {
             require_covered(&file.motion, &read_checkpoint(&path, genesis)?, &file.lost.check(genesis)?)?;
         }

@@ -43,7 +43,8 @@ enum Step {
         /// sign that too
         #[arg(long, value_name = "M", value_delimiter = ',', requires = "accept_loss")]
         keep_seat: Vec<ValidatorId>,
-        /// The overseer, if a lost motion has named it and the draft does not keep that. Nothing settles until it has resumed
+        /// The overseer, if a lost motion has named it and the draft does not keep that, or if a lost motion has removed
+        /// the overseer. Nothing settles until it has resumed
         #[arg(long, value_name = "M", requires = "accept_loss")]
         overseer: Option<ValidatorId>,
         #[command(flatten)]

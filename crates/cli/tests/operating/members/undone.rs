@@ -194,36 +194,85 @@ fn a_leaver_comes_back_only_if_the_members_sign_that() {
     assert_eq!(folder.run("member list").done()["members"][3]["retired"], false);
 }
 
-/// The newcomers are a quorum, and they know only one of the founders as a member, which may be their liar.
-#[test]
-fn a_quorum_of_undone_newcomers_halts_and_their_client_goes_over() {
+/// Members 0 and 1 go back to their backups, which stay in the folder.
+fn restore_founders(net: &mut Net) {
+    net.processes.kill_all();
+    wipe(net, &[0, 1]);
+    (0..2).for_each(|its| copy(&net.folder, &format!("backup-{its}"), &format!("validator-{its}/data")));
+    start(net, &[0, 1]);
+}
+
+/// The newcomers are a quorum, and they know only one of the founders as a member, which may be their liar. They and their
+/// client are away during the rollback, and during what happens `afterwards`.
+fn undo_a_quorum_of_newcomers(afterwards: impl FnOnce(&mut Net)) {
     let (net, runtime) = (&mut Net::of(2, 1000), Runtime::new().unwrap());
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
     net.processes.kill_all();
-    let paths = |validator| [format!("validator-{validator}/data"), format!("backup-{validator}")];
-    (0..2).map(paths).for_each(|[data, backup]| copy(&net.folder, &data, &backup));
+    (0..2).for_each(|its| copy(&net.folder, &format!("validator-{its}/data"), &format!("backup-{its}")));
     net.start_all();
     (2..5).for_each(|newcomer| admit(net, newcomer));
     net.folder.run("member now --retire 1 --successor 0").done();
     eventually(|| !net.processes.reap().is_empty());
     net.folder.run("transfer --from 0 --to 1 --amount 500").done();
-    let network = Network::load(&net.folder.path("")).unwrap();
-    let options = Options { timeout: PATIENCE, ..Options::default() };
-    let client = runtime.block_on(async { Client::new(network, options).unwrap() });
-    let balance = || runtime.block_on(client.account(AccountId(1), None)).unwrap().1.balance;
-    assert_eq!(balance(), 1501);
+    let (network, checkpoint) =
+        (Network::load(&net.folder.path("")).unwrap(), net.folder.read("checkpoint.json"));
+    let connect = || {
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        runtime.block_on(async { Client::new(network.clone(), options).unwrap() })
+    };
+    let balance = |client: &Client| runtime.block_on(client.account(AccountId(1), None)).unwrap().1.balance;
+    let client = connect();
+    assert_eq!(balance(&client), 1501);
 
-    net.processes.kill_all();
-    for [data, backup] in (0..2).map(|validator| paths(validator).map(|name| net.folder.path(name))) {
-        fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
-    }
-    start(net, &[0, 1]);
+    restore_founders(net);
     let propose = "recover propose undo.json --accept-loss --next-account 1000 --keep-seat 1";
     eventually(|| net.folder.run(propose).exit == 0);
     approve(&net.folder, "undo.json", &[0, 1, 2, 3, 4]);
     net.folder.resumes_members = false;
     net.folder.run("recover submit undo.json --checkpoint recovered.json").done();
+    afterwards(net);
+    assert_eq!(balance(&connect()), 1001);
+    net.folder.write("checkpoint.json", &checkpoint);
     start(net, &[2, 3, 4]);
     eventually(|| (2..5).all(|its| net.folder.path(format!("validator-{its}/data/given-up")).exists()));
-    assert_eq!(balance(), 1001);
+    assert_eq!(balance(&client), 1001);
+}
+
+/// Only members 0 and 1 approve it.
+fn recover_again(net: &mut Net, options: &str) {
+    fs::remove_file(net.folder.path("again.json")).ok();
+    eventually(|| net.folder.run(format!("recover propose again.json {options}").trim_end()).exit == 0);
+    approve(&net.folder, "again.json", &[0, 1]);
+    net.folder.run("recover submit again.json --checkpoint recovered.json").done();
+}
+
+#[test]
+fn a_quorum_of_undone_newcomers_halts_and_their_client_goes_over() {
+    undo_a_quorum_of_newcomers(|_| ());
+}
+
+/// No validator has a checkpoint, so the proof is in their own files.
+#[test]
+fn undone_newcomers_halt_although_they_have_missed_a_second_recovery() {
+    undo_a_quorum_of_newcomers(|net| {
+        fs::remove_file(net.folder.path("checkpoint.json")).unwrap();
+        net.processes.kill_all();
+        wipe(net, &[1]);
+        start(net, &[0, 1]);
+        recover_again(net, "");
+    });
+}
+
+/// The second rollback supersedes the first, and takes place on new machines. Only the checkpoint brings them the proof.
+#[test]
+fn undone_newcomers_halt_although_the_rollback_that_undid_them_is_given_up() {
+    undo_a_quorum_of_newcomers(|net| {
+        net.folder.write("checkpoint.json", &net.folder.read("recovered.json"));
+        net.processes.kill_all();
+        for (validator, file) in [0, 1].into_iter().flat_map(|its| [(its, "epochs"), (its, "rollbacks")]) {
+            fs::remove_file(net.folder.path(format!("validator-{validator}/{file}"))).ok();
+        }
+        restore_founders(net);
+        recover_again(net, "--accept-loss --next-account 200000");
+    });
 }

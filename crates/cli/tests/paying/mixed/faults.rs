@@ -3,7 +3,7 @@
 use std::fs;
 
 use rand::prelude::*;
-use switchyard_types::ValidatorId;
+use switchyard_types::{Role, ValidatorId};
 
 use super::{ALL, Run, eventually};
 use crate::calendar::DAY;
@@ -40,12 +40,10 @@ pub const FAULTS: [Fault; 11] = [
     GoBackToBackups,
 ];
 
-/// A key of the careless member, which holds unless a rollback on version 3 gives its order's block up.
+/// A key of the careless member, which every rollback keeps.
 pub struct NewKey {
-    height: u64,
     file: String,
-    /// The bytes of the validator's key file that it has replaced. None for an operator key.
-    replaced: Option<Vec<u8>>,
+    role: Role,
 }
 
 impl Run {
@@ -100,13 +98,12 @@ impl Run {
     }
 
     /// Returns the height of the motion, once the epoch that it begins is there.
-    fn carry(&mut self, command: &str, options: &str) -> u64 {
+    fn carry(&mut self, command: &str, options: &str) {
         let (file, epoch) = (self.new_file("motion"), number(&self.await_voters()["epoch"]));
         self.done(&format!("{command} propose {file} {options}"));
         self.approve(command, &file);
-        let carried = self.done(&format!("{command} submit {file} --member {}", (self.careless.0 + 1) % 4));
+        self.done(&format!("{command} submit {file} --member {}", (self.careless.0 + 1) % 4));
         self.await_views(|views| views.iter().all(|view| number(&view["epoch"]) > epoch));
-        number(&carried["height"])
     }
 
     fn switch(&mut self) {
@@ -126,22 +123,21 @@ impl Run {
 
     fn replace_operator_key(&mut self) {
         let (file, public_key) = self.generate_key();
-        let height = self.carry("operator", &format!("--member {} --public-key {public_key}", self.careless));
-        self.new_keys.push(NewKey { height, file, replaced: None });
+        self.carry("operator", &format!("--member {} --public-key {public_key}", self.careless));
+        self.new_keys.push(NewKey { file, role: Role::Operator });
     }
 
     fn replace_validator_key(&mut self) {
         let (member, (file, _)) = (self.careless, self.generate_key());
-        let operator = self.new_keys.iter().rfind(|key| key.replaced.is_none());
+        let operator = self.new_keys.iter().rfind(|key| key.role == Role::Operator);
         let signer = operator.map_or(format!("--member {member}"), |key| format!("--key {}", key.file));
         let epoch = number(&self.await_voters()["epoch"]);
-        let order = self.done(&format!("validator rekey {signer} --new-key {file} --name {file}"));
+        self.done(&format!("validator rekey {signer} --new-key {file} --name {file}"));
         self.await_views(|views| views.iter().filter(|view| number(&view["epoch"]) > epoch).count() >= 3);
         self.calendar.net.processes.kill(member);
         let key = self.home(member).join("validator.key");
-        let replaced = Some(fs::read(&key).unwrap());
         fs::copy(self.calendar.net.folder.path(&file), key).unwrap();
-        self.new_keys.push(NewKey { height: number(&order["height"]), file, replaced });
+        self.new_keys.push(NewKey { file, role: Role::Validator });
         self.start(&[member]);
         self.await_voters();
     }
@@ -200,7 +196,8 @@ impl Run {
     /// Three restore their backups and recover. The fourth comes back later, with the chain that they gave up.
     fn go_back_to_backups(&mut self, away: ValidatorId) {
         // Its key may be one that the backups do not know.
-        let away = if self.new_keys.iter().any(|key| key.replaced.is_some()) { self.careless } else { away };
+        let away =
+            if self.new_keys.iter().any(|key| key.role == Role::Validator) { self.careless } else { away };
         let job = self.random_job();
         self.finish(job);
         self.end_backups();
@@ -213,14 +210,6 @@ impl Run {
         undone.retain(|&job| self.model.jobs[job].is_transfer());
         self.check_saved_receipts(&checkpoint);
 
-        // It must halt even if its key was given up, so that no peer links with it. Only version 4 keeps new keys.
-        let keeps_keys =
-            switchyard_client::Network::load(&self.calendar.net.folder.path("")).unwrap().genesis.version
-                >= 4;
-        let mut kept_key = None;
-        while let Some(key) = self.new_keys.pop_if(|key| !keeps_keys && key.height > kept_height) {
-            kept_key = key.replaced.or(kept_key);
-        }
         self.start(&[away]);
         let halt = eventually(|| {
             self.look_up(undone[undone.len() - 1], Some(away));
@@ -233,9 +222,6 @@ impl Run {
                 .ok_or("a validator goes on with blocks that were given up".into())
         });
         assert_eq!((halt.validator, halt.status.code()), (away, Some(2)), "{halt}");
-        if let Some(bytes) = kept_key {
-            fs::write(self.home(away).join("validator.key"), bytes).unwrap();
-        }
         self.wipe(away);
         self.discard_backup(away);
         self.start(&[away]);

@@ -3,10 +3,14 @@
 //! It refuses a decision that would drop a block which it knows to be certified, or has itself sealed, and
 //! after sealing one it seals nothing else of the protocol's. So the decision's certificate and a rival's
 //! have no honest signer in common, unless that signer has lost its disk in between.
+//!
+//! The one exception is a seal that a rollback [gives up by name](Decision::gives_up_seal). That seal is older than the draft,
+//! so the members have accepted the loss of its block. The chain cannot go on from that block either: a further one needs a
+//! sealer of the rollback, who would have to seal it before the rollback, and so refuse, or after, when it votes no more.
 
 use switchyard_types::{
     Base, Claim, Decision, Frontier, Header, Objection, Progress, Proposal, Rollback, Round,
-    SEALED_LISTED_MAX, Sequence, Statement, Switch, Time, ValidatorSet, Verified,
+    SEALED_LISTED_MAX, Sequence, StartId, Statement, Switch, Time, ValidatorId, ValidatorSet, Verified,
 };
 
 use super::Chain;
@@ -81,7 +85,11 @@ impl Chain {
 
     /// The decision once its proposal is executed, and what it builds on. Nobody has proved the base's round, so no seal is
     /// given up for it. A fork that the protocol has abandoned has too few sealers to hold a decision up.
-    pub fn executed_decision(&mut self, own: Frontier) -> Option<(Box<Decision>, Base)> {
+    pub fn executed_decision(
+        &mut self,
+        process: (ValidatorId, StartId),
+        own: Frontier,
+    ) -> Option<(Box<Decision>, Base)> {
         let (closing, decision) = self
             .decision
             .take_if(|(closing, _)| self.tree.get(*closing).is_some_and(|node| node.executed.is_some()))?;
@@ -95,7 +103,7 @@ impl Chain {
         let blocks = kept.map(|header| (header.height, header.hash())).collect();
         // Those that it does not cover were never executed.
         let rollbacks = Vec::new();
-        let seal_left_out = (!is_kept).then_some(own.height);
+        let seal_left_out = (!is_kept && !decision.gives_up_seal(process, &own)).then_some(own.height);
         Some((decision, Base { newest: (newest.height, newest.hash()), blocks, rollbacks, seal_left_out }))
     }
 

@@ -1,6 +1,8 @@
 //! What a validator makes of the certificates and the claims that a recovery leaves behind.
 
-use switchyard_types::{EpochConfig, Genesis, Peaks, Recovery, SecretKey, TestKey, Undone, link};
+use switchyard_types::{
+    EpochConfig, Genesis, Peaks, Recovery, SealedBlocks, SecretKey, TestKey, Undone, link,
+};
 
 use super::batches_tests::{KEYS, laggard};
 use super::*;
@@ -12,7 +14,9 @@ const LATER: Time = Time(5_000_000);
 /// It supersedes the recoveries that are `known`.
 fn decision(core: &Core, known: &[&Handoff], accepts_loss: bool) -> Decision {
     let generations = known.iter().map(|its| its.generation_begun().unwrap().mark()).collect();
-    let undone = Undone { generations, ..Undone::default() };
+    let sealed = SealedBlocks::under(&core.frontier(), &core.chain.tip, |_| None);
+    let (version, sealed) = accepts_loss.then_some((core.chain.epochs.current().version, sealed)).unzip();
+    let undone = Undone { generations, version, sealed, ..Undone::default() };
     Decision { accepts_loss, undone, ..Decision::on(core.chain.epochs.current(), core.frontier()) }
 }
 

@@ -66,6 +66,7 @@ impl Core {
             peers,
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
+            certified: Some(self.chain.frontier(None)),
             sealed_headers: self.sealed_headers(),
             follows_intact: self.recovery.follows_intact && self.recovery.amnesia().is_some(),
             sealed_members: self.sealed_members(),

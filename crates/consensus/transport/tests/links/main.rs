@@ -161,8 +161,11 @@ fn returned_machine(its_epoch: u64) -> ([Node; 2], mpsc::Receiver<Notice>, Epoch
             ..network.options(me)
         });
         let arrive = arrive.clone();
-        let noticer =
-            Noticer { decision: Box::new(|_| None), take: Box::new(move |its| drop(arrive.send(its))) };
+        let noticer = Noticer {
+            decision: Box::new(|_| None),
+            earlier_proof: Box::new(|_| None),
+            take: Box::new(move |its| drop(arrive.send(its))),
+        };
         node.transport.connector().exchange_notices(&epochs, noticer);
         node
     });

@@ -37,7 +37,8 @@ fn a_leaver_is_cut_off_and_told_why_but_dismissed_only_by_a_quorum_that_has_save
     network.end_epoch(&mut epochs, Round(0), 1, retire(0));
     let start = |me, known: &EpochChain| {
         let node = Node::start(Options { epochs: known.clone(), ..network.options(me) });
-        let noticer = Noticer { decision: Box::new(|_| None), take: Box::new(drop) };
+        let noticer =
+            Noticer { decision: Box::new(|_| None), earlier_proof: Box::new(|_| None), take: Box::new(drop) };
         node.transport.connector().exchange_notices(&founding, noticer);
         node
     };
@@ -79,7 +80,10 @@ fn start_noticing(options: Options, arrive: &mpsc::Sender<Notice>) -> Node {
     let (epochs, node) = (options.epochs.clone(), Node::start(options));
     let [take, others] =
         [arrive.clone(), arrive.clone()].map(|arrive| Box::new(move |its| drop(arrive.send(its))));
-    node.transport.connector().exchange_notices(&epochs, Noticer { decision: Box::new(|_| None), take });
+    node.transport.connector().exchange_notices(
+        &epochs,
+        Noticer { decision: Box::new(|_| None), earlier_proof: Box::new(|_| None), take },
+    );
     node.transport.connector().report_other_chains(others);
     node
 }

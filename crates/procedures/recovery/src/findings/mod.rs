@@ -1,5 +1,6 @@
 //! What the validators of a stalled network say and can prove, and what follows for a decision.
 
+mod base;
 mod holders;
 mod report;
 mod restarts;
@@ -17,8 +18,8 @@ use std::collections::BTreeSet;
 use switchyard_engine::{EngineStatus, Phase};
 use switchyard_node::survey::View;
 use switchyard_types::{
-    ACCOUNTS_MAX, Approved, Decision, EpochChain, EpochNumber, FaultModel, Finality, Frontier, Handoff,
-    Header, Signers, Slot, StandingOrder, Undone, ValidatorId, ValidatorSet,
+    ACCOUNTS_MAX, Approved, Decision, Epoch, EpochChain, EpochNumber, FaultModel, Finality, Frontier,
+    Handoff, Header, Round, Sequence, Signers, Slot, StandingOrder, Undone, ValidatorId, ValidatorSet,
 };
 use switchyard_user_io::Failure;
 use switchyard_user_io::values::list;
@@ -33,6 +34,10 @@ pub struct Findings {
     pub certified: Header,
     /// The slot of that certificate, unless the block ends its epoch.
     slot: Option<Slot>,
+    /// The proposal that this certificate names, or the origin of the next epoch.
+    anchor: Frontier,
+    /// The proofs of later blocks that validators have only sealed.
+    pub certificates: Vec<Finality>,
     /// The epochs of its chain as far as that block, and the validator that showed them.
     pub epochs: EpochChain,
     pub holder: ValidatorId,
@@ -95,7 +100,19 @@ impl Findings {
             else {
                 continue;
             };
-            let slot = certificate.filter(|_| certified.next_epoch.is_none()).map(|its| its.statement.slot);
+            let seal = certificate.filter(|_| certified.next_epoch.is_none()).map(|its| its.statement);
+            let origin = || Epoch::after(&certified).map(|next| (Sequence(0), next.id));
+            let Some((sequence, proposal)) = seal.map(|its| (its.slot.sequence, its.subject)).or_else(origin)
+            else {
+                continue;
+            };
+            let anchor = Frontier {
+                round: Round(0),
+                sequence,
+                proposal,
+                height: certified.height,
+                block: certified.hash(),
+            };
             let epoch = certified.next_epoch.as_ref().map_or(certified.epoch, |next| next.number);
             let Ok(signers) = chain.signers(epoch) else { continue };
             // A validator in a standstill shows the handoffs of its whole log, also those beyond the hole.
@@ -124,7 +141,9 @@ impl Findings {
             past_remembered_under.retain(|model| chains::is_past_remembered(&answers, &known, *model));
             return Ok(Self {
                 certified,
-                slot,
+                slot: seal.map(|its| its.slot),
+                anchor,
+                certificates: Vec::new(),
                 holder: *holder,
                 linked: Signers::clone(chain.current()),
                 signers,
@@ -161,7 +180,7 @@ impl Findings {
 
     /// Takes over what was the drafter's choice.
     pub fn with_terms_of(self, decision: &Decision) -> Self {
-        let named = Some(decision.starts.iter().map(|(validator, _)| *validator).collect());
+        let named = Some(decision.named().into_iter().collect());
         let mut kept = decision.undone.salvage.orders.iter();
         let stated_overseer = kept.find(|(_, its)| matches!(its, StandingOrder::Oversee { .. })).cloned();
         Self { named, stated_overseer, ..self.keeping_seats(&decision.undone.kept_seats) }
@@ -208,12 +227,12 @@ impl Findings {
     /// `next_account` is the least that the user asks for.
     pub fn draft(&self, accepts_loss: bool, next_account: u32) -> Decision {
         let starts = self.views.iter().map(|view| (view.validator, view.engine.start)).collect();
-        let base = self.frontiers().pop_last().expect("one of them proved that height");
+        let base = self.base(accepts_loss);
         let trusts_answers = self.risk(base) != Risk::RuledOut;
         let mut undone = self.undone(base);
         undone.next_account = (undone.next_account + ACCOUNTS_UNSEEN).max(next_account).min(ACCOUNTS_MAX);
         let undone = if accepts_loss { undone } else { Undone::default() };
-        Decision {
+        let mut decision = Decision {
             follows: self.epochs.handoffs().generations_passed().collect(),
             validators: self.signers.keys.to_vec(),
             epoch: self.signers.epoch,
@@ -222,7 +241,11 @@ impl Findings {
             accepts_loss,
             trusts_answers,
             undone,
+        };
+        if accepts_loss {
+            self.give_up_seals(&mut decision);
         }
+        decision
     }
 
     /// The validators that cannot seal, since they run with other keys than those of the epoch.
@@ -261,8 +284,7 @@ impl Findings {
     /// The validators that `decision` may yet readmit. One that does not answer may only be slow.
     pub fn stragglers(&self, decision: &Decision) -> Vec<ValidatorId> {
         let (possible, voters) = ([self.readmitted_by(decision), self.silent()].concat(), self.voters());
-        let named = decision.starts.iter().map(|(validator, _)| *validator);
-        named.filter(|its| possible.contains(its) && !voters.contains(its)).collect()
+        decision.named().into_iter().filter(|its| possible.contains(its) && !voters.contains(its)).collect()
     }
 
     pub fn epoch(&self) -> EpochNumber {

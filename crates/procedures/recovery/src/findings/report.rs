@@ -5,7 +5,8 @@
 //! | Line | Meaning |
 //! |---|---|
 //! | `proved` | This is the highest block whose certificate some validator has shown. The decision keeps it. |
-//! | `sealed` | Validators say that they have sealed these later blocks. Their certificates may have been on the lost disks, so clients may hold receipts. The decision keeps the first that is listed. |
+//! | `sealed` | Validators say that they have sealed these later blocks. Their certificates may have been on the lost disks, so clients may hold receipts. A decision without a rollback keeps the first that is listed. |
+//! | `not final` | The rollback gives up these sealed blocks, since nothing proves that they were final. |
 //! | `own disks`, `no answer` | These validators have forgotten nothing, and these could not be asked. |
 //! | `given up` | These validators are on a chain that an earlier recovery gave up. The decision builds on the latest recovery that any validator holds, however short its chain. |
 //! | `lost` | The validators remember a later epoch or recovery than any of them holds, so a rollback is certain. |
@@ -38,6 +39,12 @@ impl Findings {
             format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
         };
         let mut text = self.describe(base) + &doubt.map(check).unwrap_or_default();
+        if let Some(height) = self.seal_given_up(base).filter(|_| decision.accepts_loss) {
+            text += &format!(
+                "\nnot final   the sealed blocks up to {height} are given up, since a rival may have been final in their place. To \
+                 keep one, propose with a --receipt from it"
+            );
+        }
         if decision.undone.sole_holders.is_empty() {
             text += &forgery_text(&self.sole_holders());
         }

@@ -13,7 +13,9 @@
 //!   can be told from an earlier one that kept the same blocks.
 
 use switchyard_engine::{Phase, Turn};
-use switchyard_types::{Committee, Decision, FaultModel, Frontier, Height, ValidatorId, ValidatorSet};
+use switchyard_types::{
+    Committee, Decision, FaultModel, Frontier, Height, Switch, ValidatorId, ValidatorSet,
+};
 use switchyard_user_io::Failure;
 
 use super::Findings;
@@ -53,6 +55,8 @@ impl Findings {
             || witnesses.len() > outside_a_quorum + committee.liars_max() && is_met(FaultModel::Byzantine)
         {
             Risk::RuledOut
+        } else if self.seal_given_up(base).is_some() {
+            Risk::Open
         } else {
             Risk::Liars
         }
@@ -91,7 +95,13 @@ impl Findings {
 
     /// The stricter of the fault models before and after a decision on `base`.
     pub(super) fn model_after(&self, base: Frontier) -> FaultModel {
-        let is_turning = self.turns().any(|(frontier, _)| frontier == base);
+        // All that hold the certified block may have sealed beyond it, and then none speaks of it.
+        let is_next = |switch: &Switch| {
+            switch.model != self.signers.model && switch.height == base.height.next().next()
+        };
+        let is_turning = self.turns().any(|(frontier, _)| frontier == base)
+            || base.height == self.certified.height
+                && self.certified.pending_switch.as_ref().is_some_and(is_next);
         if is_turning { FaultModel::Byzantine } else { self.signers.model }
     }
 

@@ -6,7 +6,7 @@ use switchyard_types::limits::SALVAGE_BYTES_MAX;
 use switchyard_types::{
     Committee, Contact, Decision, EpochChain, EpochConfig, FaultModel, FormatVersion, Frontier,
     GenerationPlace, Leaver, MemberOrder, MembershipChange, OrderProof, OrderSubject, PublicKey, Role,
-    Salvage, StandingOrder, Undone, ValidatorId, encode,
+    SEALED_BYTES_MAX, Salvage, StandingOrder, Undone, ValidatorId, encode,
 };
 use switchyard_user_io::Failure;
 
@@ -23,17 +23,13 @@ impl Findings {
         self
     }
 
-    /// Only version 4 keeps anything, and a rollback never activates it. A motion must have, on the kept chain or a lost one.
     pub(super) fn with_salvage(&self, undone: Undone, base: Frontier) -> Undone {
-        let (version, keeps_all) = (undone.version.max(Some(self.signers.version)), self.keeps_all(&undone));
-        let (mut salvage, mut kept_seats) = (self.salvage(base, keeps_all), self.kept_seats.clone());
-        salvage.orders.retain(|(_, order)| Some(order.version()) <= version);
-        kept_seats.retain(|member| keeps_all && self.leavers(base).iter().any(|its| its.member == *member));
-        let keeps = version >= Some(FormatVersion::V4) && !(salvage.is_empty() && kept_seats.is_empty());
-        if keeps { Undone { version, salvage, kept_seats, ..undone } } else { undone }
+        let mut kept_seats = self.kept_seats.clone();
+        kept_seats.retain(|member| self.leavers(base).iter().any(|its| its.member == *member));
+        Undone { salvage: self.salvage(base), kept_seats, ..undone }
     }
 
-    /// Whether the rollback keeps every new key and retirement, whatever the quorum needs.
+    /// Whether the decision goes on in a version in which the newest operator keys alone approve it.
     pub(super) fn keeps_all(&self, undone: &Undone) -> bool {
         undone.version.max(Some(self.signers.version)) >= Some(FormatVersion::V5)
     }
@@ -43,9 +39,8 @@ impl Findings {
         else {
             return Ok(());
         };
-        let message = format!(
-            "--keep-seat is for a member that a rollback of version 5 would retire again, and {member} is none"
-        );
+        let message =
+            format!("--keep-seat is for a member that the rollback would retire again, and {member} is none");
         Err(Failure::input("usage", message))
     }
 
@@ -60,7 +55,20 @@ impl Findings {
         if self.signers.committee().has(*member) && decision.undone.salvage.orders.contains(stated) {
             return Ok(());
         }
-        let message = "--overseer takes a member of the kept chain, and a rollback of version 5. The validators or your checkpoint must show that version";
+        let message = "--overseer takes a member of the kept chain";
+        Err(Failure::input("usage", message))
+    }
+
+    /// A rollback undoes the overseer's restrictions, which would have outlasted its removal. Somebody must repeat them before
+    /// anything settles, and the ledger waits only for an overseer that it has.
+    pub(super) fn require_overseer_awaited(&self, decision: &Decision) -> Result<(), Failure> {
+        let is_removal = |(_, its): &(_, StandingOrder)| *its == StandingOrder::Oversee { overseer: None };
+        if !decision.undone.salvage.orders.iter().any(is_removal) {
+            return Ok(());
+        }
+        let message = "a lost motion has removed the overseer, and the rollback undoes the restrictions that it left behind. \
+                       Propose with --overseer, and name the member that is to repeat them. Nothing settles until it has \
+                       resumed, and the members can then remove it again";
         Err(Failure::input("usage", message))
     }
 
@@ -73,23 +81,19 @@ impl Findings {
             && self.sealed_rollbacks().iter().any(|rollback| rollback.version >= Some(FormatVersion::V4))
     }
 
-    fn salvage(&self, base: Frontier, keeps_all: bool) -> Salvage {
+    fn salvage(&self, base: Frontier) -> Salvage {
         let mut salvage = Salvage { adopts_base: self.adopts(base), ..Salvage::default() };
         let lost = self.newest_lost().unwrap_or(&self.epochs);
         [salvage.validator_keys, salvage.operator_keys] = Role::BOTH.map(|role| self.newest_keys(lost, role));
         salvage.leavers = self.leavers(base);
-        if keeps_all {
-            salvage.leavers.retain(|its| !self.kept_seats.contains(&its.member));
-            // Those that run go last, since the quorums before that may need them. An earlier rollback has fixed its own order.
-            let named = self.named.unwrap_or_else(|| self.those(|_| true).into_iter().collect());
-            let pending = self.leavers_pending(base);
-            salvage.leavers.sort_by_key(|its| (!pending.contains(its)).then(|| named.contains(its.member)));
-        } else {
-            self.spare_the_quorum(base, &mut salvage);
-        }
-        let room = |salvage: &Salvage| {
-            (SALVAGE_BYTES_MAX - self.room_for_sealed()).saturating_sub(encode(salvage).len())
-        };
+        salvage.leavers.retain(|its| !self.kept_seats.contains(&its.member));
+        // Those that run go last, since the quorums before that may need them. An earlier rollback has fixed its own order.
+        let named = self.named.unwrap_or_else(|| self.those(|_| true).into_iter().collect());
+        let pending = self.leavers_pending(base);
+        salvage.leavers.sort_by_key(|its| (!pending.contains(its)).then(|| named.contains(its.member)));
+        // The list of sealed blocks shares the proposal's memo.
+        let room =
+            |salvage: &Salvage| (SALVAGE_BYTES_MAX - SEALED_BYTES_MAX).saturating_sub(encode(salvage).len());
         // Dismissals are few, and a false one gives nobody authority.
         let is_dismissal = |(_, its): &(_, StandingOrder)| matches!(its, StandingOrder::Dismiss { .. });
         salvage.orders = self.last_words(true).into_iter().filter(is_dismissal).collect();
@@ -113,20 +117,6 @@ impl Findings {
         credible().max_by_key(|lost| {
             (credible().all(|other| other.is_reached_by(lost, None)), self.witnesses_of(lost))
         })
-    }
-
-    /// Before version 5, a validator that the quorum needs keeps its seat, and the key that it runs with.
-    fn spare_the_quorum(&self, base: Frontier, salvage: &mut Salvage) {
-        let (members, model) = (self.signers.committee(), self.model_after(base));
-        let unlisted = self.unlisted();
-        let sealers = self.those(|view| !unlisted.contains(&view.validator) && !view.engine.stands_still);
-        let mut voters = sealers.clone();
-        voters.retain(|its| salvage.validator_keys.iter().all(|(member, _)| member != its));
-        if voters.len() < members.quorum(model) {
-            salvage.validator_keys.retain(|(member, _)| !sealers.contains(member));
-            voters = sealers;
-        }
-        salvage.leavers = self.leavers_spared(std::mem::take(&mut salvage.leavers), voters, model);
     }
 
     /// Refuses a rollback after whose retirements too few of the validators that it names would be left.
@@ -258,7 +248,7 @@ impl Findings {
             self.certified.hash() == decision.base.block && self.signers.epoch > decision.epoch;
         let certified = is_certified.then(|| self.epochs.current().config.clone());
         let Some(next) = certified.or_else(|| self.epoch_begun_by(decision.base)) else { return Vec::new() };
-        let named = decision.starts.iter().map(|(validator, _)| *validator);
+        let named = decision.named().into_iter();
         let named = named.filter(|its| next.committee().has(*its) && self.signers.committee().has(*its));
         let (rekeyed, rest): (Vec<_>, Vec<_>) = named.partition(|its| {
             let running =
@@ -266,18 +256,6 @@ impl Findings {
             running.is_some_and(|key| key != next.validators[its.index()])
         });
         if rest.len() < next.committee().quorum(next.model) { rekeyed } else { Vec::new() }
-    }
-
-    /// Whether the `voters` stay a quorum while the decision's new keys and retirements take effect.
-    pub(super) fn outlast_salvage(&self, mut voters: Vec<ValidatorId>, decision: &Decision) -> bool {
-        let Salvage { validator_keys, leavers, .. } = &decision.undone.salvage;
-        let (size, model) = (self.signers.committee().size(), self.model_after(decision.base));
-        let rekeyed = validator_keys.iter().map(|(member, _)| (*member, size));
-        let retired = leavers.iter().map(|its| its.member).zip((1..size).rev());
-        rekeyed.chain(retired).all(|(member, size)| {
-            voters.retain(|its| *its != member);
-            voters.len() >= Committee::new(size).quorum(model)
-        })
     }
 
     fn successor_of(&self, leaver: ValidatorId) -> Option<ValidatorId> {

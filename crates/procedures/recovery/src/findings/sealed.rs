@@ -2,9 +2,7 @@
 
 use std::collections::HashMap;
 
-use switchyard_types::{
-    CanonicalBlock, Decision, FormatVersion, Frontier, SEALED_BYTES_MAX, SealedBlocks, Undone,
-};
+use switchyard_types::{CanonicalBlock, Decision, Frontier, SealedBlocks};
 use switchyard_user_io::Failure;
 
 use super::super::chains;
@@ -12,28 +10,8 @@ use super::super::chains::Asker;
 use super::{Findings, sealed_headers};
 
 impl Findings {
-    /// Only version 5 has the list, and a rollback never activates it. A motion must have, on the kept chain or a lost one.
-    pub(super) fn with_sealed(&self, undone: Undone, base: Frontier) -> Undone {
-        let version = undone.version.max(Some(self.signers.version));
-        match version >= Some(FormatVersion::V5) {
-            true => Undone {
-                version,
-                sealed: Some(self.sealed_under(base)),
-                sole_holders: self.sole_holders(),
-                ..undone
-            },
-            false => undone,
-        }
-    }
-
-    /// The list shares the proposal's memo with the salvage.
-    pub(super) fn room_for_sealed(&self) -> usize {
-        let mut versions = self.lost.iter().map(|lost| lost.current().version).chain([self.signers.version]);
-        if versions.any(|its| its >= FormatVersion::V5) { SEALED_BYTES_MAX } else { 0 }
-    }
-
     /// Hashes lead down from the base, so a liar's headers add nothing false.
-    fn sealed_under(&self, base: Frontier) -> SealedBlocks {
+    pub(super) fn sealed_under(&self, base: Frontier) -> SealedBlocks {
         let headers = self.views.iter().flat_map(sealed_headers);
         let parents: HashMap<_, _> = headers.map(|header| (header.hash(), header.parent)).collect();
         SealedBlocks::under(&base, &self.certified, |block| parents.get(block).copied())

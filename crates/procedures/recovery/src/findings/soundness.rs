@@ -16,7 +16,9 @@ impl Findings {
     pub fn require_sound(&self, decision: &Decision) -> Result<(), Failure> {
         self.require_one_stalled_chain()?;
         self.require_no_objection(decision)?;
+        self.require_unrivalled_base(decision)?;
         self.require_all_kept(decision)?;
+        self.require_overseer_awaited(decision)?;
         self.require_enough_validators(decision)?;
         self.require_enough_sealers(decision)
     }
@@ -33,6 +35,10 @@ impl Findings {
             .to_owned();
         for (validator, objection) in &objections {
             message += &format!("\nvalidator {validator}: {objection}");
+        }
+        if decision.accepts_loss && matches!(first, Objection::HigherSeal { .. }) {
+            message += "\nA validator of release 0.9.0 lets no rollback give up a block that it has sealed. Upgrade it, or \
+                        propose with a --receipt from that block";
         }
         let validators = Vec::from_iter(objections.iter().map(|(validator, _)| *validator));
         Err(Failure::refused(code_of(first), message).with("validators", validators))
@@ -67,14 +73,10 @@ impl Findings {
 
     /// Validators that have forgotten a block or a recovery would seal a decision that leaves it out, so one witness is enough.
     fn require_all_kept(&self, decision: &Decision) -> Result<(), Failure> {
-        let (height, base) = (self.certified.height, decision.base);
-        // Once the decision is under way, its own proposal is the furthest.
-        let closing = decision.proposal().id();
-        let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
-        let displaced = self.displaced_by(decision);
-        let left_out = self.those(|view| {
-            self.frontier_of(view).is_some_and(is_left_out) || displaced.contains(&view.validator)
-        });
+        let (height, left_out, displaced) =
+            (self.certified.height, self.left_out_by(decision), self.displaced_by(decision));
+        let left_out =
+            self.those(|view| left_out.contains(&view.validator) || displaced.contains(&view.validator));
         let mut recoveries = self.lost.iter().chain([&self.epochs]).filter_map(EpochChain::newest_recovery);
         if decision.accepts_loss && !recoveries.all(|its| decision.comes_after(its)) {
             Err(refusal(Objection::LaterRecovery).with("height", height))
@@ -84,7 +86,8 @@ impl Findings {
         } else if !left_out.is_empty() {
             let message = format!(
                 "these validators have sealed more than the decision keeps, and it may have receipts: {}. Propose \
-                 another. If they contradict the others, settle by the members' receipts whom to go --without\n{}",
+                 another. A rollback keeps a block that they have only sealed \
+                 if its drafter gives a --receipt from it. If they contradict the others, settle by the members' receipts whom to go --without\n{}",
                 list(&left_out),
                 self.seals()
             );
@@ -158,12 +161,6 @@ impl Findings {
                     list(&self.strays)
                 );
             }
-            Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
-        } else if !self.keeps_all(&decision.undone)
-            && !self.outlast_salvage(self.readmitted_by(decision), decision)
-        {
-            let message = "too few validators would vote after the new keys and retirements that it keeps, since some have \
-                           stopped or restarted, or need an upgrade: propose another decision";
             Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
         } else if !self.cut_off().is_empty() {
             let message = format!(

@@ -3,14 +3,16 @@ use switchyard_node::survey::sample_status;
 use switchyard_types::{
     AccountId, Action, CheckpointTie, Committee, Contact, Content, Digest, Entry, EpochConfig, FormatVersion,
     Generation, GenerationMark, Height, Inclusion, Leaver, MemberOrder, MembershipChange, MembershipMotion,
-    OperatorChange, OrderProof, Outcome, PublicKey, Quorum, Recovery, Rollback, Round, SEAL, Salvage,
-    SecretKey, Sequence, Signature, Statement, Submission, SubmissionId, Terms, TestKey, TestNetwork,
-    Timestamp, encode, limits, start_id,
+    OperatorChange, OrderProof, Outcome, PublicKey, Quorum, Recovery, RegistryChange, RegistryMotion,
+    RegistryOrder, Rollback, Round, SEAL, Salvage, SecretKey, Sequence, Signature, Statement, Submission,
+    SubmissionId, Terms, TestKey, TestNetwork, Timestamp, encode, limits, start_id,
 };
 
 use super::undone::ACCOUNTS_ON_HEARSAY_MAX;
 use super::*;
 use crate::orders::Step;
+
+mod base;
 
 /// A validator that votes, holds the block `certified`, and has sealed the block `sealed` in `round`.
 fn view(validator: u16, certified: u64, round: u64, sealed: u64) -> View {
@@ -28,6 +30,8 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
     Findings {
         certified: Header { height: Height(9), ..genesis.header() },
         slot: Some(Slot { kind: SEAL, round: Round(2), sequence: Sequence(9) }),
+        anchor: view(0, 9, 0, 9).engine.frontier,
+        certificates: Vec::new(),
         signers: EpochChain::new(&genesis).signers(EpochNumber(1)).unwrap(),
         epochs: EpochChain::new(&genesis),
         holder: ValidatorId(0),
@@ -355,22 +359,6 @@ fn known_bug_one_liar_has_a_decision_build_on_a_block_that_nobody_can_fetch() {
     );
 }
 
-#[test]
-fn a_restart_after_the_draft_stops_a_decision_whose_salvage_would_leave_no_quorum() {
-    let rekey = Salvage { validator_keys: vec![(ValidatorId(3), PublicKey([7; 32]))], ..Salvage::default() };
-    let views = (0..4).map(|validator| view(validator, 9, 0, 9)).collect();
-    let mut findings = findings(4, FaultModel::Byzantine, views);
-    findings.signers.version = FormatVersion::V4;
-    let is_enough = |salvage: &Salvage, has_restarted: bool| {
-        let mut decision = findings.draft(true, 0);
-        decision.undone.salvage = salvage.clone();
-        decision.starts.retain(|(validator, _)| !has_restarted || *validator != ValidatorId(2));
-        findings.require_enough_validators(&decision).is_ok()
-    };
-    assert!(is_enough(&rekey, false) && is_enough(&Salvage::default(), true));
-    assert!(!is_enough(&rekey, true));
-}
-
 /// The proof of an order in block 10.
 fn proof_of(findings: &Findings, member: ValidatorId, order: MemberOrder) -> Step {
     let height = Height(10);
@@ -393,13 +381,26 @@ fn proof_of(findings: &Findings, member: ValidatorId, order: MemberOrder) -> Ste
 
 #[test]
 fn a_freeze_is_kept_although_a_block_of_its_height_is_sealed() {
-    let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 2, 10)]);
+    let mut findings = findings(4, FaultModel::Byzantine, (0..3).map(|its| view(its, 9, 2, 10)).collect());
     findings.signers.version = FormatVersion::V4;
     let (member, account) = (ValidatorId(0), AccountId(0));
     findings.orders.push(proof_of(&findings, member, MemberOrder::FreezeAccount { account, frozen: true }));
     let decision = findings.draft(true, 0);
     assert_eq!(decision.base.height, Height(10));
     assert_eq!(decision.undone.salvage.orders, [(member, StandingOrder::Freeze { account })]);
+}
+
+/// The restrictions of a removed overseer stay in force, and the rollback undoes them.
+#[test]
+fn a_rollback_keeps_no_removal_of_the_overseer() {
+    let is_sound = |overseer| {
+        let mut findings = base::stalled(4, FaultModel::Byzantine).naming_overseer(overseer);
+        let motion = RegistryMotion { number: 0, change: RegistryChange::Overseer { member: None } };
+        let order = RegistryOrder::Move(Approved { motion, approvals: Vec::new() });
+        findings.orders.push(proof_of(&findings, ValidatorId(0), MemberOrder::Registry(order.into())));
+        findings.require_sound(&findings.draft(true, 0)).is_ok()
+    };
+    assert_eq!([None, Some(ValidatorId(3))].map(is_sound), [false, true]);
 }
 
 /// Member 0 has given these orders, and only replaced keys prove them.
@@ -439,18 +440,15 @@ fn replaced_keys_do_not_lift_a_freeze_that_only_they_prove() {
 
 /// Members who sign a decision by hand could otherwise activate a version that no motion has.
 #[test]
-fn a_decision_that_names_a_version_which_was_never_active_is_not_borne_out() {
+fn a_decision_that_names_a_version_after_5_which_was_never_active_is_not_borne_out() {
     let mut views = Vec::from_iter((0..4).map(|its| view(its, 9, 0, 9)));
     views.iter_mut().for_each(|view| view.engine.phase = Phase::Following { reason: String::new() });
     let mut findings = findings(4, FaultModel::Byzantine, views);
     findings.views.iter_mut().for_each(|view| view.engine.frontier.block = findings.certified.hash());
     findings.signers.version = FormatVersion::V3;
-    let freeze = MemberOrder::FreezeAccount { account: AccountId(0), frozen: true };
-    findings.orders.push(proof_of(&findings, ValidatorId(0), freeze));
     let mut decision = findings.draft(true, 0);
-    assert!(decision.undone.version.is_none() && findings.require_sound(&decision).is_ok());
-    let orders = findings.lost_orders();
-    (decision.undone.version, decision.undone.salvage.orders) = (Some(FormatVersion::V4), orders);
+    assert!(findings.require_sound(&decision).is_ok());
+    decision.undone.version = Some(FormatVersion::V5.next());
     assert!(findings.require_sound(&decision).is_err());
 }
 

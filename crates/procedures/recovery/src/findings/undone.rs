@@ -10,7 +10,6 @@
 //! | `orders` | Later orders and motions are undone, but for those that are `kept`. |
 //! | `kept` | The recovery's block restores this key, record or freeze, or has this member retire again. |
 //! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
-//! | `keys` | Before version 5, these members' replaced validator or operator keys are in force again. |
 //! | `SEAT` | This leaver has its seat again, since the drafter gave `--keep-seat`. |
 //! | `forgery` | Only replaced keys have certified the last kept blocks, and only these members hold them. |
 //! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
@@ -27,6 +26,7 @@ use switchyard_types::{
 use switchyard_user_io::Failure;
 
 use super::{Findings, sealed_headers};
+use crate::ROLLBACK_VERSION_MIN;
 
 /// So many account numbers are retired beyond the highest that a validator remembers. A record of an earlier
 /// release, or one that came back with an image of its machine, may lack the last few.
@@ -44,8 +44,12 @@ impl Findings {
         let superseded = sealed.iter().flat_map(|rollback| rollback.supersedes.iter().copied());
         let known: BTreeSet<_> = self.lost.iter().flat_map(passed).collect();
         // Validators build on a sealed rollback only if all of its generations are named again, even those that are passed.
-        let generations: BTreeSet<_> =
-            known.difference(&passed(&self.epochs)).copied().chain(superseded).collect();
+        let generations: BTreeSet<_> = known
+            .difference(&passed(&self.epochs))
+            .copied()
+            .chain(superseded)
+            .chain(self.generations_left_out(base))
+            .collect();
         let protocol = (self.certified.next_epoch.as_ref())
             .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
         let replaced = |role| {
@@ -92,15 +96,16 @@ impl Findings {
             switch: self.certified.pending_switch.clone(),
             version: (self.lost.iter().filter_map(|lost| lost.version_beyond(&self.epochs, &base)))
                 .chain(sealed.iter().filter_map(|rollback| rollback.version))
+                .chain([self.signers.version, ROLLBACK_VERSION_MIN])
                 .max(),
             member_sets,
             newcomers: (committee.numbers()..).map_while(key_of).collect(),
             salvage: Salvage::default(),
-            sealed: None,
-            sole_holders: Vec::new(),
+            sealed: Some(self.sealed_under(base)),
+            sole_holders: self.sole_holders(),
             kept_seats: Vec::new(),
         };
-        self.with_sealed(self.with_salvage(undone, base), base)
+        self.with_salvage(undone, base)
     }
 
     pub(super) fn liars(&self) -> usize {

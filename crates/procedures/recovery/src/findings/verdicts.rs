@@ -116,6 +116,7 @@ impl Findings {
         let is_left_out = |seal: &Frontier| {
             seal.height > self.certified.height
                 && ![base.proposal, closing.id()].contains(&seal.proposal)
+                && !decision.gives_up_seal((view.validator, view.engine.start), seal)
                 && is_whole
                 && path.iter().all(|its| its.hash() != seal.block)
                 && !sealed_headers(view).next().is_some_and(is_its_block)

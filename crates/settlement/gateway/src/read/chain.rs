@@ -84,6 +84,11 @@ pub async fn handoffs(
     let kept = if request.remembered { Arc::new(memory.handoffs()) } else { kept };
     let kept =
         memory.checkpoint().filter(|_| request.pinned).map_or(kept, |its| its.handoffs().clone().into());
+    let proofs = memory.rollback_proofs();
+    let no_proof = || context.refusal(Cause::NotFound, "this validator can prove fewer rollbacks");
+    let proof =
+        request.rollback.map(|number| proofs.get(number as usize).ok_or_else(no_proof)).transpose()?;
+    let kept = proof.map_or(kept, |its| its.epochs.handoffs().clone().into());
     let count = |context: &Context| Ok(context.sources.reader.ledger().read().accounts());
     let accounts = match request.remembered {
         true => turn.read(Source::Ledger, count).await?.max(memory.accounts()),
@@ -97,6 +102,7 @@ pub async fn handoffs(
         kept.after(EpochNumber(request.known_epoch)).chunks(REPLY_HANDOFFS_MAX).next().unwrap_or_default();
     let recovery = page.iter().rfind(|handoff| handoff.recovery().is_some());
     let approved = recovery.and_then(|handoff| memory.decision(handoff.certificate.statement.slot.round));
+    let approved = proof.map(|its| its.decision.clone()).or(approved);
     let (decision, approvals) =
         approved.map(|its| (encode(&its.motion), encode(&its.approvals))).unwrap_or_default();
     let orders = request.orders_from.map(|first| memory.orders(first as usize)).unwrap_or_default();
@@ -118,6 +124,7 @@ pub async fn handoffs(
         finality,
         accounts,
         orders: orders.into_iter().map(Into::into).collect(),
+        rollbacks: proofs.len() as u32,
     })
 }
 

@@ -22,6 +22,21 @@ pub fn decide(cluster: &Cluster, asked: &[MachineId]) -> Verified<Decision> {
     approve(cluster, motion)
 }
 
+/// Makes a rollback of that decision, in the version of the cluster's epoch.
+pub fn as_rollback(cluster: &Cluster, decision: Decision, undone: Undone) -> Decision {
+    let statuses = decision.named().into_iter().filter_map(|its| cluster.status(its.index()));
+    let anchor = statuses.filter_map(|its| its.certified).max().unwrap();
+    let beyond = (decision.base.height.0 - anchor.height.0) as u32;
+    let sealed = Some(SealedBlocks {
+        certified: anchor.height,
+        certified_block: anchor.block,
+        unlisted: beyond.saturating_sub(1),
+        listed: Vec::from_iter((beyond > 0).then_some(decision.base.block)),
+    });
+    let undone = Undone { version: Some(cluster.epoch().version), sealed, ..undone };
+    Decision { accepts_loss: true, undone, ..decision }
+}
+
 pub fn with_approvals(cluster: &Cluster, motion: Decision) -> Approved<Decision> {
     let (network, keys) = (cluster.genesis.id(), cluster.genesis.test.unwrap());
     let members = cluster.epoch().committee().validators();
@@ -143,10 +158,8 @@ fn a_decision_that_gives_up_a_crash_epoch_waits_for_an_exit_quorum() {
         let everyone = cluster.everyone();
         lose_disks(cluster, &[0, 1, 2]);
         let undone = Undone { crash_epoch: true, ..Undone::default() };
-        let decision = approve(
-            cluster,
-            Decision { accepts_loss: true, undone, ..decide(cluster, &everyone).into_inner() },
-        );
+        let decision =
+            approve(cluster, as_rollback(cluster, decide(cluster, &everyone).into_inner(), undone));
         deliver(cluster, &decision, &everyone[..5]);
         cluster.run_for(seconds(3));
         assert!(everyone.iter().all(|&machine| cluster.status(machine).unwrap().epoch == EpochNumber(1)));
@@ -196,6 +209,63 @@ fn a_validator_refuses_a_decision_that_leaves_out_what_it_has_sealed() {
         deliver(cluster, &stale, &everyone);
         cluster.run_for(millis(100));
         cluster.lift(unheard);
+        all_settle(cluster, &everyone);
+        assert!(cluster.is_final(&payment) && cluster.epoch().config.number == EpochNumber(1));
+    });
+}
+
+/// Drafts a rollback to the certified block, which gives up the seals that the machines have now.
+fn roll_back_seals(cluster: &Cluster, asked: &[MachineId]) -> Verified<Decision> {
+    let base = asked.iter().filter_map(|&machine| cluster.status(machine).unwrap().certified).max().unwrap();
+    let mut rollback =
+        as_rollback(cluster, Decision { base, ..decide(cluster, asked).into_inner() }, Undone::default());
+    for &machine in asked {
+        let status = cluster.status(machine).unwrap();
+        rollback.give_up_seal((id(machine), status.start), &status.frontier);
+    }
+    approve(cluster, rollback)
+}
+
+/// Makes a payment, and waits until these machines have sealed it.
+fn await_seals(cluster: &mut Cluster, sealers: &[MachineId]) -> Submission {
+    let (before, payment) = (cluster.status(0).unwrap().frontier.height, cluster.pay(0));
+    cluster.expect("they seal it", SOON, |cluster| {
+        sealers.iter().all(|&machine| cluster.status(machine).unwrap().frontier.height > before)
+    });
+    payment
+}
+
+/// Only machine 3 hears the votes for a block, and seals it. The quorum of the rollback needs that machine.
+#[test]
+fn a_validator_seals_a_rollback_that_gives_its_seal_up() {
+    run(Setup::new("pbft", 4), |cluster| {
+        cluster.run_for(seconds(1));
+        let everyone = cluster.everyone();
+        cluster.impose(Rule::one_way(&everyone, &[0, 1, 2], Effect::Lose).only(&[Topic::Vote, Topic::Seal]));
+        let payment = await_seals(cluster, &[3]);
+        (0..3).for_each(|machine| cluster.wipe_data(machine));
+        cluster.heal_network();
+        lose_disks(cluster, &[0, 1, 2]);
+        cluster.witness.presumes_liars = false;
+        deliver(cluster, &roll_back_seals(cluster, &[1, 2, 3]), &[1, 2, 3]);
+        cluster.expect_voting(&[1, 2, 3], SOON);
+        cluster.settle(1, &[1, 2, 3], SOON);
+        assert!(!cluster.is_final(&payment));
+    });
+}
+
+/// The rollback was never needed. Somebody sends it just when the next block is sealed everywhere, and certified nowhere.
+#[test]
+fn no_rollback_gives_up_a_seal_from_after_its_draft() {
+    on_byzantine_protocols(4, |cluster| {
+        cluster.run_for(seconds(1));
+        let everyone = cluster.everyone();
+        let unused = roll_back_seals(cluster, &everyone);
+        cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Lose).only(&[Topic::Seal]));
+        let payment = await_seals(cluster, &everyone);
+        deliver(cluster, &unused, &everyone);
+        cluster.run_for(millis(100));
+        cluster.heal_network();
         all_settle(cluster, &everyone);
         assert!(cluster.is_final(&payment) && cluster.epoch().config.number == EpochNumber(1));
     });
@@ -301,7 +371,7 @@ fn a_process_that_has_sealed_a_decision_is_readmitted_by_no_rival() {
             let draft = decide(cluster, &everyone).into_inner();
             let [rival, sealed] = [0, 4].map(|next_member| {
                 let undone = Undone { next_member, ..Undone::default() };
-                approve(cluster, Decision { accepts_loss: true, undone, ..draft.clone() })
+                approve(cluster, as_rollback(cluster, draft.clone(), undone))
             });
             cluster.impose(Rule::one_way(&[0], &everyone, Effect::Lose).only(&[Topic::Batch]));
             deliver(cluster, &sealed, &[0]);
@@ -433,10 +503,7 @@ fn a_rollback_under_the_base_of_a_decision_counts_only_as_far_as_that_decision_a
         lose_disks(cluster, &[0, 1]);
         let rollback = |cluster: &Cluster, next_member| {
             let undone = Undone { next_member, ..Undone::default() };
-            approve(
-                cluster,
-                Decision { accepts_loss: true, undone, ..decide(cluster, &everyone).into_inner() },
-            )
+            approve(cluster, as_rollback(cluster, decide(cluster, &everyone).into_inner(), undone))
         };
         deliver(cluster, &rollback(cluster, 4), &[3]);
         cluster.run_for(seconds(1));

@@ -3,7 +3,7 @@
 use switchyard_engine::wire::Message;
 use switchyard_engine::{Halt, Input, Output};
 
-use crate::decisions::{approve, decide, deliver, lose_disks, with_approvals};
+use crate::decisions::{approve, as_rollback, decide, deliver, lose_disks, with_approvals};
 use crate::fixture::*;
 use crate::members::make;
 use crate::old_keys::replace_key;
@@ -22,7 +22,8 @@ fn recovered(
         let founders = cluster.members();
         prelude(cluster);
         lose_disks(cluster, &[0, 1, 2]);
-        let decision = Decision { accepts_loss, ..decide(cluster, &founders).into_inner() };
+        let draft = decide(cluster, &founders).into_inner();
+        let decision = if accepts_loss { as_rollback(cluster, draft, Undone::default()) } else { draft };
         deliver(cluster, &approve(cluster, decision.clone()), &founders);
         cluster.expect_voting(&founders, SOON);
         proof = Some((cluster.witness.chain.epochs().clone(), Some(with_approvals(cluster, decision))));
@@ -98,7 +99,7 @@ fn a_validator_that_holds_only_kept_blocks_asks_to_have_its_log_cut_back() {
     let [mut kept, mut idle] = [(); 2].map(|()| quiet(Setup::new("raft", 4)));
     let everyone = kept.everyone();
     lose_disks(&mut kept, &[0, 1, 2]);
-    let decision = Decision { accepts_loss: true, ..decide(&kept, &everyone).into_inner() };
+    let decision = as_rollback(&kept, decide(&kept, &everyone).into_inner(), Undone::default());
     let approved = approve(&kept, decision.clone());
     deliver(&mut kept, &approved, &everyone);
     kept.expect_voting(&everyone, SOON);

@@ -1,6 +1,6 @@
 //! Networks that move to the trial release one validator at a time.
 
-use crate::decisions::{approve, decide, deliver};
+use crate::decisions::{approve, as_rollback, decide, deliver};
 use crate::fixture::*;
 
 const OLD: Build = Build::THIS;
@@ -259,7 +259,8 @@ fn validators_that_remember_an_activation_seal_no_decision_that_would_undo_it() 
         cluster.run_for(seconds(1));
         everyone.iter().for_each(|&machine| cluster.restart(machine));
         cluster.run_for(seconds(3));
-        let lowering = Decision { accepts_loss: true, ..decide(cluster, &everyone).into_inner() };
+        let mut lowering = as_rollback(cluster, decide(cluster, &everyone).into_inner(), Undone::default());
+        lowering.undone.version = Some(FormatVersion::NEWEST);
         deliver(cluster, &approve(cluster, lowering), &everyone);
         cluster.run_for(seconds(3));
         assert!(

@@ -1,6 +1,6 @@
-"""A validator never takes the block of a rollback that keeps its own new key, if it has missed that block and has the newest checkpoint.
+"""A validator takes the block of a rollback that keeps its own new key, although it has missed that block and has the newest checkpoint.
 
-Its disk goes back to just before the block, as after a crash at that moment. With one of four absent, no further decision passes.
+Its disk goes back to just before the block, as after a crash at that moment. With one of four absent, the next decision needs it.
 CONTROL=1 moves the checkpoint away before the validator restarts."""
 
 import shutil
