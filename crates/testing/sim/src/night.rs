@@ -98,8 +98,14 @@ fn hardware(rate: u64, mbit: impl Fn(f64) -> f64) -> Hardware {
     hardware
 }
 
-fn start(Setup { seed, map, protocol, validators, .. }: Setup, hardware: Hardware) -> Cluster {
-    let mut cluster = Cluster::start(Setup { seed, map, ..Setup::on(hardware, protocol, validators) }, None);
+fn start(
+    Setup { seed, map, version, release, protocol, validators, .. }: Setup,
+    hardware: Hardware,
+) -> Cluster {
+    let mut cluster = Cluster::start(
+        Setup { seed, map, version, release, ..Setup::on(hardware, protocol, validators) },
+        None,
+    );
     cluster.expect_voting(&cluster.everyone(), WARM_UP);
     cluster
 }

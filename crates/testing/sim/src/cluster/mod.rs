@@ -34,8 +34,8 @@ use switchyard_engine::budget::{Budget, usual_cap_bytes};
 use switchyard_engine::{EngineStatus, Input, Phase};
 use switchyard_protocol::Protocol;
 use switchyard_types::{
-    AccountId, Committee, Epoch, FormatVersion, Genesis, Header, Height, NetworkId, TestKey, TestNetwork,
-    Time, Timestamp, ValidatorId,
+    AccountId, Build, Committee, Epoch, FormatVersion, Genesis, Header, Height, NetworkId, TestKey,
+    TestNetwork, Time, Timestamp, ValidatorId,
 };
 pub use theft::Theft;
 
@@ -57,6 +57,8 @@ pub struct Setup {
     pub protocol: &'static str,
     /// That of the genesis. The validators upgrade an older one.
     pub version: FormatVersion,
+    /// What the machines run at first.
+    pub release: Build,
     /// The longest one-way delay between two machines.
     pub delay_max: Duration,
     /// Adds the distances between sites to that.
@@ -89,6 +91,7 @@ impl Setup {
             newcomers: 0,
             protocol,
             version: FormatVersion::NEWEST,
+            release: Build::THIS,
             delay_max: Duration::from_millis(20),
             job_max: Duration::from_millis(4),
             segment_bytes: 32 << 10,
@@ -115,6 +118,13 @@ impl Setup {
             snapshot_every_transfers: u64::MAX,
             ..Self::new(protocol, validators)
         }
+    }
+
+    /// The version is part of the network's id, and so of every later draw. This keeps a scenario that needs one exact history
+    /// the same when a release adds a version.
+    pub fn pinned(self) -> Self {
+        let version = FormatVersion::V5;
+        Self { version, release: Build { version, ..self.release }, ..self }
     }
 
     /// For a run whose members change. Under `raft`, version 4 is the last that lets them.
@@ -203,7 +213,11 @@ impl Cluster {
         let genesis = Genesis { version: setup.version.0.into(), ..genesis };
         let accounts: Vec<_> =
             (0..ACCOUNTS).filter_map(|account| genesis.account(AccountId(account))).collect();
-        let machine = |validator| Machine::new(validator, keys.key(TestKey::Validator(validator)), &accounts);
+        let machine = |validator| {
+            let mut machine = Machine::new(validator, keys.key(TestKey::Validator(validator)), &accounts);
+            machine.release = setup.release;
+            machine
+        };
         let mut dice = Dice::new(setup.seed);
         let machines_max = setup.validators + committee.liars_max();
         let downlinks = |its: Hardware| vec![Downlink::new(its.downlink_mbit, machines_max); machines_max];

@@ -10,7 +10,11 @@ use crate::members::make;
 const DRILL_LIMIT: Duration = seconds(10);
 
 fn start(hardware: Hardware, protocol: &'static str, validators: usize) -> Cluster {
-    quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), ..Setup::on(hardware, protocol, validators) })
+    quiet(Setup {
+        seed: seed(),
+        map: Some(Map::new(wan5())),
+        ..Setup::on(hardware, protocol, validators).pinned()
+    })
 }
 
 fn wait(cluster: &mut Cluster, crowd: CrowdId, span: Duration, percent: usize) -> Duration {

@@ -9,7 +9,7 @@ const STUTTER: Theft = Theft::Stutter { pause: millis(20), period: millis(60) };
 
 /// The crowd sends its payments of so many `transfers` to the `homes`.
 fn paying(homes: &[MachineId], transfers: usize) -> (Cluster, CrowdId) {
-    let setup = Setup::on(Hardware::new(8.0, 5_000.0), "panel", VALIDATORS);
+    let setup = Setup::on(Hardware::new(8.0, 5_000.0), "panel", VALIDATORS).pinned();
     let mut cluster = quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), ..setup });
     let crowd =
         Crowd { fails_over: true, is_tagged: true, transfers_per_payment: transfers, ..Crowd::at(homes) };

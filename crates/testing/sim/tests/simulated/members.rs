@@ -109,8 +109,14 @@ fn a_pilot_does_not_end_while_liars_could_go_on_with_an_earlier_set_of_its_membe
             assert!(!cluster.is_final(&order));
             assert_eq!(cluster.epoch().config.protocol, "raft");
             cluster.lift(cut);
-            cluster.insist(&order);
-            cluster.expect("the pilot ends", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+            // A client that drew its machines could ask only the leaver.
+            let (end, has_ended) =
+                (cluster.now() + SOON, |cluster: &Cluster| cluster.epoch().config.protocol == "pbft");
+            while !has_ended(cluster) {
+                assert!(cluster.now() < end, "the pilot does not end");
+                cluster.submit(0, &order);
+                cluster.run_until(seconds(2).min(end - cluster.now()), has_ended);
+            }
             all_settle(cluster, &cluster.members());
         });
     }

@@ -5,7 +5,10 @@ use switchyard_engine::wire::Message;
 use crate::fixture::*;
 
 fn night() -> Night {
-    Night::begin(Setup { seed: seed(), map: Some(Map::new(wan5())), ..Setup::new("panel", 13) }, 10_000)
+    Night::begin(
+        Setup { seed: seed(), map: Some(Map::new(wan5())), ..Setup::new("panel", 13).pinned() },
+        10_000,
+    )
 }
 
 fn fetched_bytes(cluster: &Cluster, machine: MachineId) -> u64 {

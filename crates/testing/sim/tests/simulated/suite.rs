@@ -95,5 +95,6 @@ fn one_seed_gives_one_trace() {
 #[test]
 #[should_panic(expected = "catch up and vote")]
 fn known_bug_a_liar_that_alone_holds_a_pilots_last_certificate_can_stall_the_switch() {
-    suite::run(&Plan::new(515, Some(4)), None);
+    let plan = Plan::new(515, Some(4));
+    suite::run(&Plan { setup: plan.setup.clone().pinned(), ..plan }, None);
 }
