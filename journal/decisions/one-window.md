@@ -1,5 +1,7 @@
 # One window, and junk
 
+> Superseded in part by [A returning key shut honest validators out](../bugs/a-returning-key-shut-honest-validators-out.md): junk is no longer rationed.
+
 > Superseded in part by [Credit, and a window that stays](credit-and-a-window-that-stays.md).
 
 **Problem.** Release 0.3.0 limited intake by four rules: a share, an age, a window that applied while the network looked crowded, and a

@@ -22,7 +22,7 @@ use crate::suspension::suspension_text;
 use crate::{Error, Keys};
 
 /// A job claims its payers in groups of these sizes, the last of which repeats, and goes on only while it is ahead. Most rivals
-/// meet in a small group. Thousands of conflicting claims would use up the validators' ration for junk, and stall both jobs.
+/// meet in a small group. Each conflicting claim is ordered and stored in vain.
 const GROUP_SIZES: [usize; 3] = [1, 1024, 16_384];
 /// A rival gets this long to finish its claims, and more for each payer that this job has.
 const RIVAL_WAIT_MIN: Duration = Duration::from_secs(5);

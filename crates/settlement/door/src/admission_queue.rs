@@ -1,4 +1,6 @@
 //! Where submissions wait for their batch: a short queue for each stream.
+//!
+//! Memory is counted by submissions' bytes. Shares and room are counted by their [cost](Queued::cost), whose unit is a byte too.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -29,6 +31,9 @@ pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub trait Queued {
     /// The size of the encoded submission.
     fn bytes(&self) -> usize;
+
+    /// What it takes of its stream's share, of the window and of a batch: its bytes, and an order's surcharge.
+    fn cost(&self) -> usize;
 
     /// Whether its stream has been closed, so that nobody would read its answer.
     fn is_abandoned(&self) -> bool {
@@ -231,11 +236,11 @@ impl<T: Queued> AdmissionQueue<T> {
         let bytes: usize = tickets.iter().map(|ticket| ticket.bytes()).sum();
         let mut queues = self.queues.lock();
         let backlog = queues.backlogs.get(&stream);
-        if tickets.is_empty() || backlog.map_or(0, |backlog| backlog.bytes) + bytes > BACKLOG_BYTES_MAX {
+        if tickets.is_empty() || backlog.map_or(0, |backlog| backlog.held_bytes) + bytes > BACKLOG_BYTES_MAX {
             return tickets;
         }
+        queues.bytes += tickets.iter().map(T::cost).sum::<usize>();
         queues.backlogs.entry(stream).or_insert_with(|| Backlog::new(now)).extend(now, tickets);
-        queues.bytes += bytes;
         let wake = std::mem::take(&mut queues.is_idle) || queues.has_full_batch();
         drop(queues);
         if wake {
@@ -301,7 +306,7 @@ impl<T: Queued> Queues<T> {
             while let Some((arrival, ticket)) =
                 backlog.serve_if(|bytes| taken < window_bytes && taken + bytes <= bytes_max)
             {
-                taken += ticket.bytes();
+                taken += ticket.cost();
                 cut.first_arrival = Some(cut.first_arrival.map_or(arrival, |first| first.min(arrival)));
                 run.push(ticket);
             }

@@ -30,7 +30,9 @@ const SLIGHT_BYTES: usize = 2 << 10;
 
 pub struct Backlog<T> {
     waiting: VecDeque<(Instant, T)>,
+    /// What they cost, and what their encodings take.
     pub bytes: usize,
+    pub held_bytes: usize,
     /// What has lately gone into batches, and the room that was left when it had no more. Room may come in lumps, and a
     /// stream that queued only what it had been served could then never grow into it.
     served: f64,
@@ -43,7 +45,15 @@ pub struct Backlog<T> {
 
 impl<T: Queued> Backlog<T> {
     pub fn new(now: Instant) -> Self {
-        Self { waiting: VecDeque::new(), bytes: 0, served: 0.0, unused: 0.0, faded: now, refused: None }
+        Self {
+            waiting: VecDeque::new(),
+            bytes: 0,
+            held_bytes: 0,
+            served: 0.0,
+            unused: 0.0,
+            faded: now,
+            refused: None,
+        }
     }
 
     pub fn pass_time(&mut self, now: Instant) {
@@ -95,17 +105,21 @@ impl<T: Queued> Backlog<T> {
 
     pub fn extend(&mut self, now: Instant, tickets: impl IntoIterator<Item = T>) {
         for ticket in tickets {
-            self.bytes += ticket.bytes();
+            (self.bytes, self.held_bytes) = (self.bytes + ticket.cost(), self.held_bytes + ticket.bytes());
             self.waiting.push_back((now, ticket));
         }
     }
 
     /// The first, with its arrival, if so many bytes are `wanted` for a batch.
     pub fn serve_if(&mut self, wanted: impl FnOnce(usize) -> bool) -> Option<(Instant, T)> {
-        let first = self.waiting.pop_front_if(|(_, ticket)| wanted(ticket.bytes()))?;
-        self.bytes -= first.1.bytes();
-        self.served += first.1.bytes() as f64;
+        let first = self.waiting.pop_front_if(|(_, ticket)| wanted(ticket.cost()))?;
+        self.note_gone(&first.1);
+        self.served += first.1.cost() as f64;
         Some(first)
+    }
+
+    fn note_gone(&mut self, ticket: &T) {
+        (self.bytes, self.held_bytes) = (self.bytes - ticket.cost(), self.held_bytes - ticket.bytes());
     }
 
     pub fn leave_unused(&mut self, room_bytes: usize) {
@@ -120,19 +134,18 @@ impl<T: Queued> Backlog<T> {
             now > *arrival + CREDITED_WAIT_MAX || ticket.is_abandoned()
         };
         while let Some((_, ticket)) = self.waiting.pop_front_if(is_over) {
-            self.bytes -= ticket.bytes();
+            self.note_gone(&ticket);
             overdue.push(ticket);
         }
     }
 
     /// Moves to `overdue` those that have waited too long, and those that are now known to be waiting in vain.
     pub fn shed(&mut self, now: Instant, overdue: &mut Vec<T>) {
-        let is_file =
-            self.waiting.front().is_some_and(|(_, ticket)| ticket.bytes() >= LARGE_SUBMISSION_BYTES);
+        let is_file = self.waiting.front().is_some_and(|(_, ticket)| ticket.cost() >= LARGE_SUBMISSION_BYTES);
         let (wait_max, before) = (if is_file { TURN_WAIT_MAX } else { ROOM_WAIT_MAX }, overdue.len());
         let is_slight = self.wanted_bytes() <= SLIGHT_BYTES;
         while let Some((_, ticket)) = self.waiting.pop_front_if(|(arrival, _)| now > *arrival + wait_max) {
-            self.bytes -= ticket.bytes();
+            self.note_gone(&ticket);
             overdue.push(ticket);
         }
         if overdue.len() > before && !is_file && !is_slight {
@@ -140,7 +153,7 @@ impl<T: Queued> Backlog<T> {
             while self.bytes > self.served_bytes()
                 && let Some((_, ticket)) = self.waiting.pop_front()
             {
-                self.bytes -= ticket.bytes();
+                self.note_gone(&ticket);
                 overdue.push(ticket);
             }
         }

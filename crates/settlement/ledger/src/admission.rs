@@ -51,8 +51,8 @@ pub fn check_fence(
 impl State {
     /// A retry learns of its first inclusion even if it has since become late, fenced or unauthorised.
     ///
-    /// Authority is checked before every fate that the engine does not charge as junk. So whoever can have such a
-    /// submission ordered could have had a payment included instead.
+    /// Authority is checked before every fate that no gateway can foresee. So whoever can have such a submission ordered
+    /// could have had a payment included instead.
     pub fn admit(&self, candidate: &Candidate, now: Timestamp) -> Result<Admission, Fate> {
         let content = &candidate.submission.content;
         if !is_of_generation(content, &self.governance.epoch) {

@@ -345,6 +345,7 @@ impl<'a> Cutter<'a> {
         }
         let members =
             Electorate::new(&self.state.governance.epoch.operators, self.state.committee().retired());
+        crate::work::count(approved.approvals.len() * crate::work::SIGNATURE_STEPS);
         if approved.check(self.state.generation(), &members).is_err() {
             self.unapproved.push(sender);
             return Outcome::NotApproved;

@@ -85,6 +85,7 @@ impl Shard {
             #[inline(always)]
             move || {
                 while bits == 0 && self.buckets.get(at)?.passed > 0 {
+                    crate::work::count(1);
                     at += 1;
                     bits = self.buckets[at].marked(mark);
                 }
@@ -105,6 +106,7 @@ impl Shard {
                 (bucket.marks[free], bucket.cells[free]) = (mark, cell);
                 return;
             }
+            crate::work::count(1);
             bucket.passed += 1;
         }
     }
@@ -118,16 +120,25 @@ impl Shard {
         self.put(entry);
     }
 
+    /// Gives the `entry` the place of one whose cell `is_same`, and returns that cell. Without one, nothing changes.
+    #[inline(always)]
+    fn replace(&mut self, Entry { mark, cell }: Entry, is_same: impl Fn(u32) -> bool) -> Option<u32> {
+        let (at, place) = self.marked(mark).find(|&(at, place)| is_same(self.buckets[at].cells[place]))?;
+        Some(std::mem::replace(&mut self.buckets[at].cells[place], cell))
+    }
+
+    /// False if it has no such entry.
     #[inline]
-    fn remove(&mut self, Entry { mark, cell }: Entry) {
+    fn remove(&mut self, Entry { mark, cell }: Entry) -> bool {
         let found = self.marked(mark).find(|&(at, place)| self.buckets[at].cells[place] == cell);
-        let (home, (at, place)) = (self.home(mark), found.expect("every cell in use is indexed"));
+        let (home, Some((at, place))) = (self.home(mark), found) else { return false };
         self.buckets[at].marks[place] = 0;
         self.buckets[home..at].iter_mut().for_each(|bucket| bucket.passed -= 1);
         self.entries -= 1;
         if self.homes > self.entries + 8 {
             self.resize();
         }
+        true
     }
 
     #[cold]
@@ -171,6 +182,16 @@ impl Index {
         parts: impl IntoIterator<Item = Part>,
         add: impl Fn(Part, &mut Lot) -> Done + Sync,
     ) -> (Self, Vec<Done>) {
+        let (index, results, _) = Self::of_newest(parts, add, |_, _| false);
+        (index, results)
+    }
+
+    /// The same, but of cells that `are_same` it keeps only the last. It also returns the others, the same ones in their order.
+    pub fn of_newest<Part: Send, Done: Send>(
+        parts: impl IntoIterator<Item = Part>,
+        add: impl Fn(Part, &mut Lot) -> Done + Sync,
+        are_same: impl Fn(u32, u32) -> bool + Sync,
+    ) -> (Self, Vec<Done>, Vec<u32>) {
         let mut index = Self::default();
         let sort = |part| {
             let mut lot = Lot { index: &index, by_shard: vec![Vec::new(); SHARDS] };
@@ -178,14 +199,22 @@ impl Index {
             (lot.by_shard, done)
         };
         let (lots, results): (Vec<_>, _) = parallel::map(parts, sort).into_iter().unzip();
-        parallel::map(index.shards.iter_mut().enumerate(), |(number, shard)| {
+        let replaced = parallel::map(index.shards.iter_mut().enumerate(), |(number, shard)| {
             shard.entries = lots.iter().map(|lot| lot[number].len() as u32).sum();
             if shard.entries > 0 {
                 shard.resize();
-                lots.iter().flat_map(|lot| &lot[number]).for_each(|entry| shard.put(*entry));
             }
+            let mut replaced = Vec::new();
+            for &entry in lots.iter().flat_map(|lot| &lot[number]) {
+                match shard.replace(entry, |cell| are_same(cell, entry.cell)) {
+                    Some(older) => replaced.push(older),
+                    None => shard.put(entry),
+                }
+            }
+            shard.entries -= replaced.len() as u32;
+            replaced
         });
-        (index, results)
+        (index, results, replaced.concat())
     }
 
     #[inline]
@@ -220,10 +249,33 @@ impl Index {
         self.shards[shard].insert(Entry { mark, cell });
     }
 
+    /// Inserts the `cell` in place of one that `is_same`, if there is any, and returns that.
+    #[inline]
+    pub fn replace<const BYTES: usize>(
+        &mut self,
+        start: &[u8; BYTES],
+        cell: u32,
+        is_same: impl Fn(u32) -> bool,
+    ) -> Option<u32> {
+        let (shard, mark) = self.place(start);
+        let (shard, entry) = (&mut self.shards[shard], Entry { mark, cell });
+        let replaced = shard.replace(entry, is_same);
+        if replaced.is_none() {
+            shard.insert(entry);
+        }
+        replaced
+    }
+
     #[inline]
     pub fn remove<const BYTES: usize>(&mut self, start: &[u8; BYTES], cell: u32) {
+        assert!(self.try_remove(start, cell), "every cell in use is indexed");
+    }
+
+    /// False if the `cell` is not indexed.
+    #[inline]
+    pub fn try_remove<const BYTES: usize>(&mut self, start: &[u8; BYTES], cell: u32) -> bool {
         let (shard, mark) = self.place(start);
-        self.shards[shard].remove(Entry { mark, cell });
+        self.shards[shard].remove(Entry { mark, cell })
     }
 }
 
@@ -243,7 +295,7 @@ mod tests {
                     held.push(Entry { mark: random.random_range(lowest_mark..=u32::MAX), cell });
                     shard.insert(held[held.len() - 1]);
                 } else {
-                    shard.remove(held.swap_remove(random.random_range(..held.len())));
+                    assert!(shard.remove(held.swap_remove(random.random_range(..held.len()))));
                 }
                 let finds = |entry: &Entry| {
                     shard.marked(entry.mark).any(|(at, place)| shard.buckets[at].cells[place] == entry.cell)

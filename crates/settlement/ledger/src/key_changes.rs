@@ -156,7 +156,11 @@ impl State {
                 })
         };
         let orderer = if let Action::Account { account, .. } = content.action { Some(account) } else { None };
-        let mut actors = content.lines().map(LineRef::actor).chain(orderer);
-        if actors.any(is_outdated) { Err(Fate::Fenced) } else { Ok(()) }
+        let (actors, mut last) = (content.lines().map(LineRef::actor).chain(orderer), None);
+        if actors.filter(|actor| last.replace(*actor) != Some(*actor)).any(is_outdated) {
+            Err(Fate::Fenced)
+        } else {
+            Ok(())
+        }
     }
 }

@@ -50,6 +50,7 @@ mod state;
 mod suspension;
 mod tables;
 mod versions;
+mod work;
 
 pub use delta::{Changes, Delta, DeltaBase, DeltaMaker};
 pub use genesis::{GenesisError, check_addition, check_genesis};
@@ -71,3 +72,4 @@ pub use seats::{POSTS, REJOINS, REKEYS, Ration, VALIDATOR_REST_MIN};
 pub use shares::{Allowance, Capacity};
 pub use snapshot::PIECE_BYTES_MAX;
 pub use switchyard_application::{Restore, Snapshot};
+pub use work::counted_steps;

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use switchyard_crypto::HashDomain;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::{Digest, Height, Timestamp};
 
-use crate::index::{Index, PART_ENTRIES, WARMED_MAX};
+use crate::index::{Index, Lot, PART_ENTRIES, WARMED_MAX};
 
 const CHAIN: HashDomain = HashDomain::new("switchyard 1 memo chain");
 
@@ -143,8 +144,11 @@ pub struct Register<const MEMO: usize> {
     queue: Queue<MEMO>,
     /// As of the newest block, committed or not. Its chain lacks the open run.
     extent: Extent,
-    /// Holds every position from `indexed_from` on, so that forgetting is free to undo.
+    /// These two hold every position from `indexed_from` on, so that forgetting is free to undo. The index has only the newest
+    /// under each key, so a key that is repeated makes no search longer.
     index: Index,
+    /// The others, oldest first. A rewind or an older extent needs them.
+    superseded: HashMap<Key, VecDeque<u64>>,
     indexed_from: u64,
 }
 
@@ -152,11 +156,18 @@ impl<const MEMO: usize> Register<MEMO> {
     pub fn new(extent: Extent, segments: VecDeque<Arc<Segment<MEMO>>>) -> Self {
         let start = extent.segments().start * SEGMENT_MEMOS;
         let queue = Queue { start, segments, open: None };
-        let (index, _) = Index::of((extent.first..extent.end).step_by(PART_ENTRIES), |first, lot| {
+        let add = |first, lot: &mut Lot| {
             let positions = first..extent.end.min(first + PART_ENTRIES as u64);
             positions.for_each(|position| lot.add(queue.key(position), position as u32));
-        });
-        Self { queue, extent, index, indexed_from: extent.first }
+        };
+        let are_same = |one, other| queue.key(queue.widen(one)) == queue.key(queue.widen(other));
+        let (index, _, older) =
+            Index::of_newest((extent.first..extent.end).step_by(PART_ENTRIES), add, are_same);
+        let mut superseded = HashMap::<Key, VecDeque<u64>>::default();
+        for position in older.into_iter().map(|low| queue.widen(low)) {
+            superseded.entry(*queue.key(position)).or_default().push_back(position);
+        }
+        Self { queue, extent, index, superseded, indexed_from: extent.first }
     }
 
     pub fn extent(&self) -> Extent {
@@ -184,9 +195,13 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// The position of the newest memo under `key` within `extent`, which is no older than the last commit's.
     pub fn newest(&self, key: &Key, extent: &Extent) -> Option<u64> {
-        let candidates = self.index.candidates(key).map(|low| self.queue.widen(low));
-        let live = candidates.filter(|position| (extent.first..extent.end).contains(position));
-        live.filter(|position| self.memo(*position)[..KEY_BYTES] == *key).max()
+        let mut candidates = self.index.candidates(key).map(|low| self.queue.widen(low));
+        let mut newest = candidates.find(|position| self.queue.key(*position) == key)?;
+        if newest >= extent.end {
+            let older = self.superseded.get(key)?;
+            newest = older[older.partition_point(|position| *position < extent.end).checked_sub(1)?];
+        }
+        Some(newest).filter(|newest| *newest >= extent.first)
     }
 
     /// That memo, and the block that included it.
@@ -205,7 +220,28 @@ impl<const MEMO: usize> Register<MEMO> {
         let open = || OpenRun { first: position, stamp, memos: Vec::with_capacity(WARMED_MAX) };
         self.queue.open.get_or_insert_with(open).memos.push(memo);
         self.extent.end += 1;
-        self.index.insert(self.queue.key(position), position as u32);
+        if let Some(older) = self.make_newest(position) {
+            self.superseded.entry(*self.queue.key(position)).or_default().push_back(older);
+        }
+    }
+
+    /// Returns the position that the index had under the same key.
+    #[inline]
+    fn make_newest(&mut self, position: u64) -> Option<u64> {
+        let (queue, key) = (&self.queue, self.queue.key(position));
+        let replaced = self.index.replace(key, position as u32, |low| queue.key(queue.widen(low)) == key);
+        replaced.map(|low| queue.widen(low))
+    }
+
+    /// Takes a superseded memo from one `end` of those that share the key of `position`.
+    fn take_superseded(&mut self, position: u64, end: fn(&mut VecDeque<u64>) -> Option<u64>) -> Option<u64> {
+        let key = self.queue.key(position);
+        let older = self.superseded.get_mut(key)?;
+        let taken = end(older);
+        if older.is_empty() {
+            self.superseded.remove(key);
+        }
+        taken
     }
 
     /// Must end each block.
@@ -235,7 +271,14 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// Goes back to the end of an earlier block, no older than the last commit's.
     pub fn rewind(&mut self, extent: Extent) {
-        self.change_index(extent.end..self.extent.end, Index::remove);
+        for first in (extent.end..self.extent.end).step_by(WARMED_MAX).collect::<Vec<_>>().into_iter().rev() {
+            for position in self.warmed(first, self.extent.end).rev() {
+                match self.take_superseded(position, VecDeque::pop_back) {
+                    Some(older) => _ = self.make_newest(older),
+                    None => self.index.remove(self.queue.key(position), position as u32),
+                }
+            }
+        }
         let kept = extent.segments().end - self.queue.start / SEGMENT_MEMOS;
         self.queue.segments.truncate(kept as usize);
         if let Some(last) = self.queue.segments.back_mut().filter(|_| extent.end < self.extent.end) {
@@ -246,7 +289,14 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// Frees what was forgotten by the time of `committed`.
     pub fn release(&mut self, committed: &Extent) {
-        self.change_index(self.indexed_from..committed.first, Index::remove);
+        for first in (self.indexed_from..committed.first).step_by(WARMED_MAX) {
+            for position in self.warmed(first, committed.first) {
+                if !self.index.try_remove(self.queue.key(position), position as u32) {
+                    self.take_superseded(position, VecDeque::pop_front)
+                        .expect("what is not indexed is superseded");
+                }
+            }
+        }
         self.indexed_from = committed.first;
         while self.queue.start + SEGMENT_MEMOS <= committed.first {
             self.queue.segments.pop_front();
@@ -254,11 +304,75 @@ impl<const MEMO: usize> Register<MEMO> {
         }
     }
 
-    fn change_index(&mut self, positions: Range<u64>, change: impl Fn(&mut Index, &Key, u32)) {
-        for first in positions.clone().step_by(WARMED_MAX) {
-            let some = first..positions.end.min(first + WARMED_MAX as u64);
-            self.index.warm(some.clone().map(|position| self.queue.key(position)));
-            some.for_each(|position| change(&mut self.index, self.queue.key(position), position as u32));
+    /// The next few positions from `first` on, whose places in the index it pulls into the cache.
+    fn warmed(&self, first: u64, end: u64) -> Range<u64> {
+        let some = first..end.min(first + WARMED_MAX as u64);
+        self.index.warm(some.clone().map(|position| self.queue.key(position)));
+        some
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn push_block(register: &mut Register<KEY_BYTES>, second: u64, keys: impl Iterator<Item = u8>) -> Extent {
+        let stamp = Stamp { height: Height(second), time: Timestamp(second * 1_000_000) };
+        register.forget(stamp.time, Duration::from_secs(8));
+        keys.for_each(|key| register.push([key; KEY_BYTES], stamp));
+        register.close_run();
+        register.extent()
+    }
+
+    fn restored(register: &Register<KEY_BYTES>) -> Register<KEY_BYTES> {
+        Register::new(register.extent(), register.share_segments(&register.extent()).into())
+    }
+
+    #[test]
+    fn a_search_reads_one_memo_however_often_its_key_is_repeated() {
+        let mut register = Register::new(Extent::EMPTY, VecDeque::new());
+        push_block(&mut register, 1, std::iter::repeat_n(7, 5000));
+        for register in [restored(&register), register] {
+            assert_eq!(register.index.candidates(&[7; KEY_BYTES]).count(), 1);
+            assert_eq!(register.newest(&[7; KEY_BYTES], &register.extent()), Some(4999));
         }
+    }
+
+    /// Validators that have executed and dropped different blocks would otherwise find different memos, and fork.
+    #[test]
+    fn repeated_keys_are_found_at_every_extent_through_rewinds_commits_and_snapshots() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut register, mut extents) =
+            (Register::new(Extent::EMPTY, VecDeque::new()), vec![Extent::EMPTY]);
+        for second in 0..600 {
+            match random.random_range(0..8) {
+                0 | 1 => {
+                    extents.truncate(random.random_range(1..=extents.len()));
+                    register.rewind(extents[extents.len() - 1]);
+                }
+                2 | 3 => {
+                    extents.drain(..random.random_range(0..extents.len()));
+                    register.release(&extents[0]);
+                }
+                4 if extents.len() == 1 => register = restored(&register),
+                _ => {
+                    let count = if random.random_bool(0.2) { 400 } else { 6 };
+                    let keys = (0..count).map(|_| random.random_range(0..if count > 6 { 4 } else { 16 }));
+                    extents.push(push_block(&mut register, second, keys));
+                }
+            }
+            for (extent, key) in
+                extents.iter().flat_map(|its| (0..16).map(move |key| (its, [key; KEY_BYTES])))
+            {
+                let expected =
+                    (extent.first..extent.end).rev().find(|position| *register.memo(*position) == key);
+                assert_eq!(register.newest(&key, extent), expected, "in second {second}");
+            }
+        }
+        let last = push_block(&mut register, 1000, std::iter::empty());
+        register.release(&last);
+        assert!(last.len() == 0 && register.superseded.is_empty());
     }
 }

@@ -16,7 +16,7 @@
 //! The parts are those of the epoch's members. What a member holds beyond its part counts against the pool, so nothing is
 //! taken from anybody when a newcomer makes the parts smaller. A retired member has no part of its own.
 //!
-//! The log takes whatever is ordered, and the engine rations that. Its pruning follows its bytes.
+//! The log takes whatever is ordered, for which origins take turns. Its pruning follows its bytes.
 
 use std::sync::Arc;
 

@@ -14,6 +14,8 @@ pub struct Glance<'a> {
     pub is_named: bool,
     /// Its action is something other than lines.
     pub is_order: bool,
+    /// What it [costs](crate::Action::cost) beyond its bytes.
+    pub surcharge: usize,
 }
 
 struct Rest<'a>(&'a [u8]);
@@ -70,8 +72,10 @@ impl<'a> Glance<'a> {
     fn by_decoding(bytes: &'a [u8]) -> Option<Self> {
         let mut rest = bytes;
         let content = Submission::read(&mut rest).ok()?.content;
+        let encoding = &bytes[..bytes.len() - rest.len()];
         Some(Self {
-            encoding: &bytes[..bytes.len() - rest.len()],
+            encoding,
+            surcharge: content.action.cost(encoding.len()) - encoding.len(),
             id: content.id,
             scope: content.scope(),
             weight: content.weight(),
@@ -121,7 +125,7 @@ impl<'a> Glance<'a> {
             note(to);
         }
         let (encoding, scope) = (&bytes[..bytes.len() - rest.0.len()], Scope::Account(actor?));
-        Some(Self { encoding, id, scope, weight, is_named: name == 1, is_order: false })
+        Some(Self { encoding, id, scope, weight, is_named: name == 1, is_order: false, surcharge: 0 })
     }
 }
 

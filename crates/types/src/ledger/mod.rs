@@ -5,6 +5,7 @@ mod accounts_proof;
 mod action;
 mod claim;
 mod content;
+mod cost;
 mod currency;
 mod deal;
 mod decoder;

@@ -21,6 +21,7 @@ const MARK: u16 = 14;
 const INFALLIBLE: &str = "writing to memory cannot fail";
 /// A leaf begins with its salt and the length of its rows.
 const HEAD_BYTES: usize = size_of::<RowsSalt>() + size_of::<u32>();
+const HASHED_TOGETHER_BYTES: usize = 512 << 10;
 
 pub type RowsSalt = [u8; 16];
 
@@ -102,11 +103,18 @@ pub fn each_concerned(content: &Content, outcomes: &[Outcome], mut note: impl Fn
     each_line(content, outcomes, |line, outcome, _| line.concerned(outcome).for_each(&mut note));
 }
 
+/// Where a row's two parts lie. A deal's line can concern a thousand institutions, so they share its bytes.
+#[derive(Clone, Default)]
+struct Row {
+    line: Range<u32>,
+    accounts: Range<u32>,
+}
+
 /// Sorts one block's rows by institution.
 #[derive(Default)]
 pub struct BlockRows {
     bytes: Vec<u8>,
-    places: Vec<(InstitutionId, Range<u32>)>,
+    places: Vec<(InstitutionId, Row)>,
     /// Of one line.
     owners: Vec<(InstitutionId, AccountId)>,
     /// No institution knows it, unless it has seen every entry of the block.
@@ -132,21 +140,18 @@ impl BlockRows {
             line.concerned(outcome).for_each(|its| owners.extend(institution_of(its).map(|id| (id, its))));
             owners.sort_unstable();
             owners.dedup();
-            let mut common = None;
+            let start = bytes.len() as u32;
+            if !owners.is_empty() {
+                let place = (index + u32::from(number), number, content.id);
+                let row = (place, content.terms.fence.is_some(), notice, line, outcome);
+                borsh::to_writer(&mut *bytes, &row).expect(INFALLIBLE);
+            }
+            let line = start..bytes.len() as u32;
             for own in owners.chunk_by(|a, b| a.0 == b.0) {
-                let start = bytes.len();
-                match common.clone() {
-                    Some(common) => bytes.extend_from_within::<Range<usize>>(common),
-                    None => {
-                        let place = (index + u32::from(number), number, content.id);
-                        let row = (place, content.terms.fence.is_some(), notice, line, outcome);
-                        borsh::to_writer(&mut *bytes, &row).expect(INFALLIBLE);
-                        common = Some(start..bytes.len());
-                    }
-                }
+                let start = bytes.len() as u32;
                 bytes.extend_from_slice(&(own.len() as u32).to_le_bytes());
                 own.iter().for_each(|(_, account)| bytes.extend_from_slice(&account.0.to_le_bytes()));
-                places.push((own[0].0, start as u32..bytes.len() as u32));
+                places.push((own[0].0, Row { line: line.clone(), accounts: start..bytes.len() as u32 }));
             }
             number += 1;
         });
@@ -155,24 +160,55 @@ impl BlockRows {
     /// It has a leaf for each of so many `institutions`, and no row may be a later one's.
     pub fn into_tree(self, institutions: u16) -> RowTree {
         let place_of = |id: InstitutionId| usize::from(id.0) - 1;
-        let mut lengths = vec![0; institutions.into()];
-        self.places.iter().for_each(|(id, place)| lengths[place_of(*id)] += place.len());
-        let mut salts = vec![RowsSalt::default(); lengths.len()];
+        let mut starts = vec![0; usize::from(institutions) + 1];
+        self.places.iter().for_each(|(id, _)| starts[place_of(*id) + 1] += 1);
+        (1..starts.len()).for_each(|place| starts[place] += starts[place - 1]);
+        let (mut rows, mut ends) = (vec![Row::default(); self.places.len()], starts.clone());
+        for (id, row) in self.places {
+            rows[ends[place_of(id)]] = row;
+            ends[place_of(id)] += 1;
+        }
+        let mut salts = vec![RowsSalt::default(); institutions.into()];
         SALTS.expand(&self.secret, salts.as_flattened_mut());
-        let mut starts = vec![0];
-        lengths.iter().for_each(|rows| starts.push(starts[starts.len() - 1] + leaf_bytes(*rows)));
-        let (mut leaves, mut ends) = (vec![0; starts[lengths.len()]], Vec::with_capacity(lengths.len()));
-        for ((start, salt), length) in starts.iter().zip(&salts).zip(&lengths) {
-            leaves[*start..][..HEAD_BYTES].copy_from_slice(&head(salt, *length));
-            ends.push(start + HEAD_BYTES);
+        let sorted = SortedRows { bytes: self.bytes, rows, starts, salts };
+        RowTree { tree: MerkleTree::new(sorted.leaf_hashes()), sorted }
+    }
+}
+
+struct SortedRows {
+    bytes: Vec<u8>,
+    rows: Vec<Row>,
+    /// Where each institution's rows begin, and where the last one's end.
+    starts: Vec<usize>,
+    salts: Vec<RowsSalt>,
+}
+
+impl SortedRows {
+    fn write_rows(&self, place: usize, out: &mut Vec<u8>) {
+        for Row { line, accounts } in &self.rows[self.starts[place]..self.starts[place + 1]] {
+            for part in [line, accounts] {
+                out.extend_from_slice(&self.bytes[part.start as usize..part.end as usize]);
+            }
         }
-        for (id, Range { start, end }) in self.places {
-            let (row, end) = (&self.bytes[start as usize..end as usize], &mut ends[place_of(id)]);
-            leaves[*end..][..row.len()].copy_from_slice(row);
-            *end += row.len();
+    }
+
+    /// All leaves together can be a thousand times as long as their block, so only a few exist at a time.
+    fn leaf_hashes(&self) -> Vec<Digest> {
+        let (mut hashes, mut leaves, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, salt) in self.salts.iter().enumerate() {
+            let start = leaves.len();
+            leaves.resize(start + HEAD_BYTES, 0);
+            self.write_rows(place, &mut leaves);
+            let rows_bytes = leaves.len() - start - HEAD_BYTES;
+            leaves[start..][..HEAD_BYTES].copy_from_slice(&head(salt, rows_bytes));
+            leaves.resize(start + leaf_bytes(rows_bytes), 0);
+            bounds.push(start..leaves.len());
+            if leaves.len() >= HASHED_TOGETHER_BYTES || place + 1 == self.salts.len() {
+                hashes.extend(hash_all(&LEAF, &Vec::from_iter(bounds.drain(..).map(|leaf| &leaves[leaf]))));
+                leaves.clear();
+            }
         }
-        let inputs = Vec::from_iter(starts.windows(2).map(|bounds| &leaves[bounds[0]..bounds[1]]));
-        RowTree { tree: MerkleTree::new(hash_all(&LEAF, &inputs)), leaves, starts, ends }
+        hashes
     }
 }
 
@@ -188,29 +224,27 @@ fn head(salt: &RowsSalt, rows_bytes: usize) -> [u8; HEAD_BYTES] {
 }
 
 pub struct RowTree {
-    leaves: Vec<u8>,
-    /// Where each leaf begins, and where its rows end.
-    starts: Vec<usize>,
-    ends: Vec<usize>,
+    sorted: SortedRows,
     tree: MerkleTree,
 }
 
 impl RowTree {
     pub fn mark(&self) -> RowsMark {
-        RowsMark { institutions: self.ends.len() as u16, root: self.tree.root() }
+        RowsMark { institutions: self.sorted.salts.len() as u16, root: self.tree.root() }
     }
 
     /// The institution's rows end to end, and their proof. Panics unless it has a leaf.
-    pub fn rows_of(&self, institution: InstitutionId) -> (&[u8], RowsProof) {
-        let place = usize::from(institution.0) - 1;
-        let leaf = &self.leaves[self.starts[place]..self.ends[place]];
-        let salt = *leaf.first_chunk().expect("a leaf begins with its salt");
-        (&leaf[HEAD_BYTES..], RowsProof { salt, path: self.tree.path(place as u32) })
+    pub fn rows_of(&self, institution: InstitutionId) -> (Vec<u8>, RowsProof) {
+        let (place, mut rows) = (usize::from(institution.0) - 1, Vec::new());
+        self.sorted.write_rows(place, &mut rows);
+        (rows, RowsProof { salt: self.sorted.salts[place], path: self.tree.path(place as u32) })
     }
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.leaves.len() + self.ends.len() * 2 * (size_of::<Digest>() + size_of::<usize>())
+        let SortedRows { bytes, rows, salts, .. } = &self.sorted;
+        let leaf_bytes = 2 * size_of::<Digest>() + size_of::<usize>() + size_of::<RowsSalt>();
+        bytes.capacity() + size_of_val(&rows[..]) + salts.len() * leaf_bytes
     }
 }
 

@@ -65,6 +65,8 @@ pub struct Node {
     is_vouched: bool,
     /// So many of its first batches are here and checked, and no pass needs to look at them again.
     checked: usize,
+    /// What its batches cost beyond their bytes, once they are all here.
+    pub surcharge: usize,
     /// The signers of the newest quorum for it or a descendant, all of whom hold it unless they lie.
     pub backers: ValidatorSet,
     /// When it reached its stage.
@@ -317,6 +319,7 @@ impl Tree {
                     backing: Backing::Proposer,
                     is_vouched: false,
                     checked: 0,
+                    surcharge: 0,
                     backers,
                     since: now,
                     accepted: now,
@@ -377,6 +380,11 @@ impl Tree {
             }
             node.checked += node.awaited().iter().map_while(|batch| pool.checked(batch.id)).count();
             if node.awaited().is_empty() && parent_stage == Stage::Ready {
+                node.surcharge = pool.surcharge_of(&node.proposal);
+                if pool.limits_costs && !room_unlimited && self.is_too_costly(id) {
+                    continue;
+                }
+                let node = self.nodes.get_mut(&id).expect("it is listed");
                 (node.stage, node.since) = (Stage::Ready, now);
                 ready.push(node.proposal.clone());
             } else if !awaits_check {
@@ -395,6 +403,16 @@ impl Tree {
             return (ready, awaits_check);
         }
         (ready, awaits_check)
+    }
+
+    /// Whether a proposal and its ancestors would give the ledger more work than any honest leader has under way. It then gets
+    /// no vote until enough of them have committed. Only ancestors count, so no fork keeps a later leader's proposal waiting.
+    fn is_too_costly(&self, id: ProposalId) -> bool {
+        let node = &self.nodes[&id];
+        node.surcharge > 0
+            && node.backing == Backing::Proposer
+            && self.model == FaultModel::Byzantine
+            && self.ancestry(id).map(|its| its.surcharge).sum::<usize>() > PINNED_BYTES_MAX
     }
 
     /// Discards the rivals of a final proposal that waits for room, since they can never be certified. Those

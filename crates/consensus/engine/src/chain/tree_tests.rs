@@ -114,3 +114,34 @@ fn the_forks_of_failed_rounds_make_way_but_the_lock_stays() {
     assert!(tree.abandoned.len() > 20_000);
     assert!(tree.is_ready(parent.id()) && tree.is_ready(lock.id()));
 }
+
+/// How many of three proposals in a row become ready, each of which costs two fifths of what may be under way.
+fn ready_among_costly(version: FormatVersion, backing: Backing) -> usize {
+    let ((mut tree, mut pool), mut parent) = (new_tree(), origin());
+    pool.follow(version);
+    for number in 0..3 {
+        let batch = crate::mempool::tests::costly_batch(number, 75);
+        let proposal = child(&parent, 0, vec![batch.id()]);
+        tree.want(NOW, proposal.id(), proposal.sequence, backing, ValidatorSet::default());
+        tree.insert(NOW, proposal.clone(), &mut pool);
+        tree.advance(NOW, &mut pool, false);
+        pool.add(NOW, batch.clone(), None);
+        pool.get_mut(batch.id()).unwrap().checked = true;
+        parent = proposal.anchor();
+    }
+    tree.advance(NOW, &mut pool, false);
+    let ready = tree.ready().count();
+    let first = tree.ancestry(parent.id).last().unwrap().proposal.anchor();
+    tree.take(first.id);
+    tree.move_anchor(first, &mut pool);
+    tree.advance(NOW, &mut pool, false);
+    assert!(tree.is_ready(parent.id), "a commit has made room");
+    ready
+}
+
+#[test]
+fn from_version_6_on_a_proposers_word_puts_only_so_much_work_under_way() {
+    assert_eq!(ready_among_costly(FormatVersion::V6, Backing::Proposer), 2);
+    assert_eq!(ready_among_costly(FormatVersion::V6, Backing::Quorum), 3);
+    assert_eq!(ready_among_costly(FormatVersion::V5, Backing::Proposer), 3);
+}

@@ -38,7 +38,6 @@ impl Core {
             ("pool", mempool.pool.own_room_bytes() < 2 * Room::RESERVED_BYTES),
             ("window", room.window_bytes == 0),
             ("line", narrowed.uplink_bytes == 0 || uplink.is_too_soon(now, &narrowed)),
-            ("ration", mempool.is_rationed(now, me)),
             ("pipeline", self.leader == Some(me) && is_pipeline_full()),
         ];
         for (limit, _) in limits.into_iter().filter(|(_, is_reached)| *is_reached) {

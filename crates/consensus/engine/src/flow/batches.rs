@@ -41,7 +41,7 @@ impl Core {
     pub(super) fn may_submit(&self) -> Result<(), DropReason> {
         if !self.may_sign() || !self.has_seat() || self.is_behind() || self.is_straggling() {
             Err(DropReason::Behind)
-        } else if self.mempool.pool.own_room_bytes() == 0 || self.mempool.is_rationed(self.now, self.me()) {
+        } else if self.mempool.pool.own_room_bytes() == 0 {
             Err(DropReason::Busy)
         } else {
             Ok(())
@@ -102,7 +102,7 @@ impl Core {
 
     pub(super) fn on_batch(&mut self, from: ValidatorId, batch: Batch, origin: Option<ValidatorId>) {
         let (pinned, bytes) = (self.mempool.pool.is_pinned(batch.id()), batch.bytes().len());
-        let is_shut_out = self.peers.is_barred(self.now, from) || self.mempool.is_rationed(self.now, from);
+        let is_shut_out = self.peers.is_barred(self.now, from);
         match (pinned || !is_shut_out).then(|| self.mempool.add(self.now, batch, from, origin)) {
             Some(Arrival::New) => self.chain.stirred |= pinned,
             Some(Arrival::Known) => {}

@@ -139,6 +139,7 @@ impl Core {
                 Err(halt) => self.halt(halt),
             }
         }
+        self.mempool.pool.follow(self.chain.epochs.current().version);
         let (ready, awaits_check) = self.chain.advance(self.now, &mut self.mempool.pool, &mut self.outbox);
         self.take_carried_batches();
         if awaits_check {
@@ -148,7 +149,7 @@ impl Core {
             let batches = proposal.batches.iter().filter_map(|batch| self.mempool.pool.checked(batch.id));
             self.peers.clock.review(self.now, proposal.time, batches.flat_map(Batch::glances));
             self.cadence.record(self.now, self.peers.round_trip());
-            self.mempool.deadline.note_proposal(&proposal);
+            self.mempool.deadline.note_proposal(self.mempool.pool.priced_bytes_of(&proposal));
             if !proposal.round.is_decided() {
                 self.epoch.events.push_back(Event::Ready(proposal));
             }

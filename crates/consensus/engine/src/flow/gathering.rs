@@ -1,7 +1,7 @@
 //! In a large network, small batches reach the leader through a relay in each group, so that many share a packet.
 //!
-//! The relay checks them and passes them on as its own, so it can put no words in an origin's mouth. It then answers for
-//! their junk. So it takes fewer bytes than the junk that a validator is allowed, and liars cannot get it rationed.
+//! The relay checks them and passes them on as its own, so it can put no words in an origin's mouth. They then use its share
+//! and its turns, so it takes only a trickle from each origin.
 //!
 //! An origin sends a batch directly if it is not proposed soon, and then avoids that relay.
 //!
@@ -37,14 +37,14 @@ impl Gathering {
         !self.unchecked.is_empty()
     }
 
-    fn affords(&mut self, now: Time, origin: ValidatorId, id: BatchId, sharers: usize) -> bool {
-        let price = Duration::from_secs_f64((id.bytes as usize * sharers) as f64 / RELAY_BYTES_PER_SECOND);
+    fn affords(&mut self, now: Time, origin: ValidatorId, cost: usize, sharers: usize) -> bool {
+        let price = Duration::from_secs_f64((cost * sharers) as f64 / RELAY_BYTES_PER_SECOND);
         self.taken.entry(origin).or_default().try_charge(now, price, RELAY_BURST)
     }
 }
 
 impl Core {
-    /// The relay for a new batch of so many `bytes`, unless it should go directly.
+    /// The relay for a new batch that costs so many `bytes`, unless it should go directly.
     pub(super) fn choose_gatherer(&mut self, bytes: usize) -> Option<ValidatorId> {
         let (me, is_crowd) = (self.me(), peers::crowd(self.peers.committee()) > 0);
         let group = self.router.own_group().filter(|_| is_crowd && self.leader != Some(me))?;
@@ -64,7 +64,9 @@ impl Core {
         let group = self.router.own_group().filter(|group| group.members().any(|its| its == origin));
         let Some(sharers) = group.map(|group| group.members().count()) else { return };
         let id = batch.id();
-        if self.mempool.pool.get(id).is_none() && self.gathering.affords(self.now, origin, id, sharers) {
+        if self.mempool.pool.get(id).is_none()
+            && self.gathering.affords(self.now, origin, batch.cost(), sharers)
+        {
             self.on_origins_batch(origin, batch, number);
             self.gathering.unchecked.extend(self.mempool.pool.get(id).map(|_| id));
         }
@@ -87,8 +89,8 @@ impl Core {
             return;
         }
         let is_undispersed = self.mempool.pool.get(id).is_some_and(|held| held.dispersed_by.is_none());
-        let sharers = self.peers.committee().size();
-        if self.is_carrying() && is_undispersed && self.gathering.affords(self.now, origin, id, sharers) {
+        let (sharers, cost) = (self.peers.committee().size(), self.mempool.pool.priced_bytes(id));
+        if self.is_carrying() && is_undispersed && self.gathering.affords(self.now, origin, cost, sharers) {
             self.gathering.unchecked.push(id);
             self.pass_on_gathered();
         } else {

@@ -176,8 +176,7 @@ impl Core {
     fn entrust_newest_batch(&mut self, leader: ValidatorId) {
         let newest = self.own_batches.by_age.values().next_back();
         let fresh = newest.filter(|own| own.reach == Reach::Nobody && own.submitted == self.now);
-        if let Some(relay) =
-            fresh.map(|own| own.batch.bytes().len()).and_then(|bytes| self.choose_gatherer(bytes))
+        if let Some(relay) = fresh.map(|own| own.batch.cost()).and_then(|bytes| self.choose_gatherer(bytes))
             && let Some(own) = self.own_batches.by_age.values_mut().next_back()
         {
             own.reach = Reach::Entrusted { relay, leader };

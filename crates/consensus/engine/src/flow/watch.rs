@@ -83,7 +83,7 @@ impl Core {
         Progress {
             awaited: awaited.collect(),
             proposed: chain.iter().flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect(),
-            ready_bytes: tree.ready().map(|node| node.proposal.batch_bytes()).sum(),
+            ready_bytes: tree.ready().map(|node| node.proposal.batch_bytes() + node.surcharge).sum(),
             is_held_up: is_ending
                 || chain.len() >= depth_max
                 || self.outbox.disk_wait(self.now) > BUSY_DISK_WAIT

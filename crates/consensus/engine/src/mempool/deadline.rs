@@ -12,7 +12,7 @@ use std::time::Duration;
 use switchyard_limits::Debt;
 use switchyard_protocol::Surety;
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::{BatchId, Committee, Digest, Proposal, Round, Time, ValidatorId};
+use switchyard_types::{BatchId, Committee, Digest, Round, Time, ValidatorId};
 
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{LATENESS_MEMORY, LEADER_SLACK, SUCCESSOR_SLACK, TICK, WITHHELD_SLACK};
@@ -196,8 +196,9 @@ impl Deadline {
         self.takeovers = self.takeovers.min(1);
     }
 
-    pub fn note_proposal(&mut self, proposal: &Proposal) {
-        self.proposed_bytes += proposal.batch_bytes().max(PROPOSAL_COST_BYTES_MIN) as u64;
+    /// Its batches cost so many `bytes`.
+    pub fn note_proposal(&mut self, bytes: usize) {
+        self.proposed_bytes += bytes.max(PROPOSAL_COST_BYTES_MIN) as u64;
     }
 
     /// A large batch has come after the proposal that names it.

@@ -5,7 +5,6 @@ pub mod arrears;
 pub mod checker;
 mod credit;
 pub mod deadline;
-mod junk;
 mod load;
 pub mod manifests;
 mod pacer;
@@ -13,7 +12,7 @@ pub mod pool;
 pub mod quarantine;
 pub mod reports;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod window;
 
 use std::collections::BTreeMap;
@@ -27,7 +26,6 @@ use switchyard_types::{
 use self::arrears::{Arrears, Owed};
 use self::checker::{Checker, Unchecked};
 use self::deadline::{Deadline, Excuse, Pending, Work};
-use self::junk::Rations;
 use self::load::Load;
 use self::manifests::Manifests;
 use self::pacer::Pacer;
@@ -122,7 +120,6 @@ pub struct Mempool {
     pacer: Pacer,
     /// Since when this validator has always had a late batch, if it was sending little then.
     passed_over: Option<Time>,
-    rations: Rations,
     pub load: Load,
     /// How many other origins report a batch of their own, as of the last review.
     pub others_waiting: usize,
@@ -146,7 +143,6 @@ impl Mempool {
             head_start_bytes: 0,
             pacer: Pacer::default(),
             passed_over: None,
-            rations: Rations::new(committee),
             load: Load::default(),
             others_waiting: 0,
         }
@@ -159,7 +155,6 @@ impl Mempool {
         self.arrears.reseat(committee);
         self.quarantine.reseat(committee);
         self.reports.reseat(committee);
-        self.rations.reseat(committee);
     }
 
     /// What more this validator should take from its clients.
@@ -180,7 +175,7 @@ impl Mempool {
     }
 
     fn uncommitted_bytes(&self, origin: ValidatorId) -> usize {
-        self.pool.queue(origin).map(|queued| queued.id.bytes as usize).sum()
+        self.pool.queue(origin).map(|queued| self.pool.priced_bytes(queued.id)).sum()
     }
 
     /// Whether all of this validator's batches are about as young as a commit takes.
@@ -274,10 +269,6 @@ impl Mempool {
         self.pool.get(id).filter(|held| held.checked && held.origins.contains(self.me))
     }
 
-    pub fn is_rationed(&self, now: Time, origin: ValidatorId) -> bool {
-        self.rations.is_used_up(now, origin)
-    }
-
     /// Takes an unchecked batch, for which `from` answers.
     pub fn add(
         &mut self,
@@ -311,7 +302,7 @@ impl Mempool {
         let mut lacking = self.reports.vouched(batch.id(), outlook);
         lacking.retain(|&named| !self.pool.is_queued(named));
         for &named in &lacking {
-            self.pool.make_room(named);
+            self.pool.make_room(batch, named.source);
             self.add(outlook.now, batch.clone(), from, Some(named.source));
             // Otherwise the next one to come would displace it.
             if self.reports.is_available(named, outlook) {
@@ -333,7 +324,9 @@ impl Mempool {
         pinned_bytes: usize,
         dispersal: Option<usize>,
     ) -> Vec<BatchRef> {
-        let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
+        let surcharge: usize = taken.iter().map(|id| self.pool.surcharge(*id)).sum();
+        let room_bytes =
+            self.pipeline_bytes().saturating_sub(pinned_bytes + surcharge).min(PROPOSAL_BYTES_MAX);
         let room_bytes = dispersal.map_or(room_bytes, |bytes| room_bytes.min(2 * bytes + BATCH_BYTES_MAX));
         // The leader's own batches need no check here, and would take the whole processor from those that wait for one.
         let own_turn_max = self.checker.backlog_turn().unwrap_or(u64::MAX);
@@ -396,12 +389,14 @@ impl Mempool {
         if self.load.is_surge(newest_bytes, QUEUEING_MAX) {
             self.surged = Some(outlook.now);
         }
-        self.rations.charge(outlook.now, step, |batch| self.pool.is_queued(batch));
         self.pool.wasted.waste_in(step);
         let (used, unused) = step.proposal.batches.split_at(step.execution.batches_used as usize);
         let is_own = |batch: &&BatchRef| self.pool.is_queued(BatchRef { source: self.me, ..**batch });
-        let own_bytes = used.iter().filter(is_own).map(|batch| batch.id.bytes as usize).sum();
-        self.load.commit(outlook.now, step.proposal.batch_bytes(), own_bytes);
+        // A batch that costs many full ones says little of what the network can carry, and would widen the windows for more.
+        let priced = |batch: &BatchRef| self.pool.priced_bytes(batch.id).min(BATCH_BYTES_MAX);
+        let own_bytes = used.iter().filter(is_own).map(priced).sum();
+        let bytes = step.proposal.batches.iter().map(priced).sum();
+        self.load.commit(outlook.now, bytes, own_bytes);
         let unproposed = self.pool.queue(self.me).find(|queued| !self.pool.is_pinned(queued.id));
         let own_wait = unproposed.map_or(Duration::ZERO, |oldest| outlook.now - oldest.since);
         let (own_wait_max, age_max) =
@@ -410,7 +405,7 @@ impl Mempool {
         let stay_max = own_wait_max + age.saturating_sub(outlook.trip / 2);
         let lateness = own_wait.saturating_sub(own_wait_max);
         self.own_window.commit(outlook.now, Sample { bytes: own_bytes, stay_max, lateness, has_backlog });
-        let (bytes, lateness) = (step.proposal.batch_bytes(), age.saturating_sub(age_max));
+        let lateness = age.saturating_sub(age_max);
         self.pipeline.commit(outlook.now, Sample { bytes, stay_max: age_max, lateness, has_backlog });
         self.deadline.note_commit();
         unused.iter().for_each(|batch| self.pool.unpin(batch.id));
@@ -537,7 +532,7 @@ impl Mempool {
             let mut backlog_bytes = 0;
             for queued in self.pool.queue(source).filter(|queued| source == self.me || queued.available) {
                 let (id, is_proposed) = (queued.id, progress.proposed.contains(&queued.id));
-                backlog_bytes += if is_proposed { 0 } else { id.bytes as usize };
+                backlog_bytes += if is_proposed { 0 } else { self.pool.priced_bytes(id) };
                 if self.reports.is_owed(BatchRef { id, source }, outlook) {
                     let owed = shown(Work::Owed(id), backlog_bytes, is_proposed);
                     pending.push(Pending { trip: owed.trip + reports::asking_time(id, round_trip), ..owed });
@@ -593,15 +588,16 @@ impl Mempool {
         for source in self.committee.validators() {
             let (mut backlog_bytes, mut listed_bytes) = (0, None);
             for Queued { id, .. } in self.pool.queue(source).filter(|queued| queued.available) {
-                backlog_bytes += id.bytes as usize;
+                backlog_bytes += self.pool.priced_bytes(*id);
                 if self.reports.is_owed(BatchRef { id: *id, source }, outlook) {
                     owed.push(Owed { work: Work::Owed(*id), origin: Some(source), backlog_bytes });
                 }
                 if let Some((digest, manifest)) = self.reports.owed_by(BatchRef { id: *id, source }, outlook)
                 {
                     // Its size earns it what it would as a queue of full batches, which is the time for the first.
-                    let bytes =
-                        || manifest.iter().copied().map(pool::cost).sum::<usize>().min(BATCH_BYTES_MAX);
+                    let bytes = || {
+                        manifest.iter().map(|id| self.pool.share_of(*id)).sum::<usize>().min(BATCH_BYTES_MAX)
+                    };
                     let backlog_bytes = *listed_bytes.get_or_insert_with(bytes);
                     owed.push(Owed { work: Work::Listed(*id, digest), origin: Some(source), backlog_bytes });
                 }

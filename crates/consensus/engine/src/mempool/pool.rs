@@ -4,12 +4,16 @@
 //! then it counts against the proposals' room. A pinned batch is taken from anybody, since its id proves it.
 //!
 //! Each origin's batches that are here are proposed in the order of their [numbers](BatchNumber), however they arrived.
+//!
+//! A batch with costly orders counts everywhere as one with [so many bytes](Pool::priced_bytes).
 
 use std::cell::OnceCell;
 use std::collections::{BTreeSet, VecDeque};
 
-use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
-use switchyard_types::{Batch, BatchId, BatchRef, Committee, Height, Time, ValidatorId, ValidatorSet};
+use switchyard_types::limits::{BATCH_BYTES_MAX, PROPOSAL_BATCHES_MAX};
+use switchyard_types::{
+    Batch, BatchId, BatchRef, Committee, FormatVersion, Height, Proposal, Time, ValidatorId, ValidatorSet,
+};
 
 use super::credit::Credit;
 use super::manifests;
@@ -19,7 +23,7 @@ use crate::wire::BatchNumber;
 use crate::{ByCause, ClockNeeds, Map, Set};
 
 const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
-/// What a batch costs beside its bytes, so that tiny ones cannot outgrow a share.
+/// What a batch takes beside its bytes, so that tiny ones cannot outgrow a share.
 const OVERHEAD_BYTES: usize = 384;
 /// A pinned batch uses no share, so it joins only this many queues: its proposer's and its origin's.
 const PINNED_ORIGINS_MAX: usize = 2;
@@ -82,6 +86,10 @@ pub struct Pool {
     share_bytes: usize,
     short_queue_max: usize,
     held: Map<BatchId, Pooled>,
+    /// Those that are not zero, of the batches that are held or have been since the last sweep.
+    surcharges: Map<BatchId, usize>,
+    /// Every honest gateway and leader counts costs, as from version 6 on.
+    pub limits_costs: bool,
     pins: Map<BatchId, u32>,
     /// The pinned batches that need no check, should they come.
     vouched: Set<BatchId>,
@@ -109,6 +117,8 @@ impl Pool {
             share_bytes,
             short_queue_max: short_queue_max(committee),
             held: Map::default(),
+            surcharges: Map::default(),
+            limits_costs: false,
             pins: Map::default(),
             vouched: Set::default(),
             shares: vec![Share::default(); committee.numbers()],
@@ -124,6 +134,55 @@ impl Pool {
         self.shares.resize_with(committee.numbers(), Default::default);
         (self.share_bytes, self.short_queue_max) = (share_bytes, short_queue_max(committee));
         self.credit.reseat(committee);
+    }
+
+    /// From version 6 on, a batch that costs more than a full one is a liar's. It joins no queue, so no honest validator
+    /// reports it, and no leader owes it.
+    pub fn follow(&mut self, version: FormatVersion) {
+        let limits_costs = version >= FormatVersion::V6;
+        if std::mem::replace(&mut self.limits_costs, limits_costs) != limits_costs {
+            let mut refused =
+                Vec::from_iter(self.surcharges.keys().copied().filter(|id| self.is_too_costly(*id)));
+            refused.sort_unstable();
+            refused.into_iter().for_each(|id| self.set_aside(id));
+        }
+    }
+
+    fn is_too_costly(&self, id: BatchId) -> bool {
+        self.limits_costs && self.priced_bytes(id) > BATCH_BYTES_MAX
+    }
+
+    /// Zero for a batch that is not here.
+    #[inline]
+    pub fn surcharge(&self, id: BatchId) -> usize {
+        self.surcharges.get(&id).copied().unwrap_or(0)
+    }
+
+    pub fn surcharge_of(&self, proposal: &Proposal) -> usize {
+        proposal.batches.iter().map(|batch| self.surcharge(batch.id)).sum()
+    }
+
+    /// The batch's [cost](Batch::cost).
+    #[inline]
+    pub fn priced_bytes(&self, id: BatchId) -> usize {
+        id.bytes as usize + self.surcharge(id)
+    }
+
+    pub fn priced_bytes_of(&self, proposal: &Proposal) -> usize {
+        proposal.batch_bytes() + self.surcharge_of(proposal)
+    }
+
+    /// What the batch takes of a share. A gateway of release 0.9.0 may have put payments beside any orders, so it must fit.
+    pub fn share_of(&self, id: BatchId) -> usize {
+        self.priced_bytes(id).min(BATCH_BYTES_MAX) + OVERHEAD_BYTES
+    }
+
+    fn price(&mut self, batch: &Batch) {
+        if !self.held.contains_key(&batch.id())
+            && let surcharge @ 1.. = batch.surcharge()
+        {
+            self.surcharges.insert(batch.id(), surcharge);
+        }
     }
 
     pub fn get(&self, id: BatchId) -> Option<&Pooled> {
@@ -181,21 +240,21 @@ impl Pool {
     }
 
     fn fits(&self, origin: ValidatorId, id: BatchId) -> bool {
-        let bytes = self.shares[origin.index()].loose_bytes + cost(id);
-        let may_borrow = || self.has_credit(origin, cost(id)) && self.can_lend(id);
+        let bytes = self.shares[origin.index()].loose_bytes + self.share_of(id);
+        let may_borrow = || self.has_credit(origin, self.share_of(id)) && self.can_lend(id);
         origin == self.me || bytes <= self.share_bytes || may_borrow()
     }
 
     fn can_lend(&self, id: BatchId) -> bool {
         let lent: usize =
             self.shares.iter().map(|its| its.loose_bytes.saturating_sub(self.share_bytes)).sum();
-        lent + cost(id) <= self.credit.lent_bytes_max()
+        lent + self.share_of(id) <= self.credit.lent_bytes_max()
     }
 
     /// A busy origin fills its room while its proposed batches use none, and a failed view then gives those back. So they may
     /// take as much again as its lease, until another origin needs the room.
     fn may_overdraw(&self, origin: ValidatorId, id: BatchId) -> bool {
-        let bytes = self.shares[origin.index()].loose_bytes + cost(id);
+        let bytes = self.shares[origin.index()].loose_bytes + self.share_of(id);
         bytes <= self.share_bytes + 2 * self.credit.leased_bytes(origin) && self.can_lend(id)
     }
 
@@ -207,7 +266,7 @@ impl Pool {
     /// Makes room for an origin that has credit, from loans whose leases have ended. Liars could otherwise keep theirs for
     /// ever, and the origin would pass for a withholder.
     fn call_in_loans(&mut self, origin: ValidatorId, id: BatchId) {
-        while !self.fits(origin, id) && self.has_credit(origin, cost(id)) {
+        while !self.fits(origin, id) && self.has_credit(origin, self.share_of(id)) {
             let all = (0..self.shares.len() as u16).map(ValidatorId);
             let mut debtors = all.filter(|&its| its != self.me && !self.has_credit(its, 0));
             let Some((spare, debtor)) = debtors.find_map(|its| Some((self.newest_spare(its)?, its))) else {
@@ -219,6 +278,16 @@ impl Pool {
 
     /// A batch without an `origin` is kept only if it is pinned.
     pub fn add(&mut self, now: Time, batch: Batch, origin: Option<ValidatorId>) -> Arrival {
+        let id = batch.id();
+        self.price(&batch);
+        let arrival = self.add_priced(now, batch, origin.filter(|_| !self.is_too_costly(id)));
+        if !self.held.contains_key(&id) {
+            self.surcharges.remove(&id);
+        }
+        arrival
+    }
+
+    fn add_priced(&mut self, now: Time, batch: Batch, origin: Option<ValidatorId>) -> Arrival {
         let (id, pinned) = (batch.id(), self.is_pinned(batch.id()));
         let is_foreign = !pinned && origin != Some(self.me);
         if is_foreign && self.committed.get_mut(&id).is_some_and(|old| std::mem::take(&mut old.copy_due)) {
@@ -257,7 +326,9 @@ impl Pool {
         if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
             held.origins.insert(origin);
             // Self-clocked fair queuing: a batch's turn is its origin's backlog in bytes, from the present turn.
-            let turn = self.last_turn(origin).max(self.turn_served) + cost(id) as u64;
+            let turn = self.last_turn(origin).max(self.turn_served)
+                + (self.priced_bytes(id) + OVERHEAD_BYTES) as u64;
+            let loose_bytes = if pinned { 0 } else { self.share_of(id) };
             let share = &mut self.shares[origin.index()];
             share.queue.push_back(Queued {
                 id,
@@ -266,7 +337,7 @@ impl Pool {
                 number: BatchNumber::default(),
                 turn,
             });
-            share.loose_bytes += if pinned { 0 } else { cost(id) };
+            share.loose_bytes += loose_bytes;
         }
         arrival
     }
@@ -289,11 +360,12 @@ impl Pool {
         }
     }
 
-    /// Drops the origin's newest batches until `batch` fits, but none that is pinned or available.
-    pub fn make_room(&mut self, batch: BatchRef) {
-        while !self.fits(batch.source, batch.id) {
-            let Some(id) = self.newest_spare(batch.source) else { return };
-            self.evict(id, batch.source);
+    /// Drops the `origin`'s newest batches until `batch` fits, but none that is pinned or available.
+    pub fn make_room(&mut self, batch: &Batch, origin: ValidatorId) {
+        self.price(batch);
+        while !self.fits(origin, batch.id()) {
+            let Some(id) = self.newest_spare(origin) else { return };
+            self.evict(id, origin);
         }
     }
 
@@ -310,11 +382,12 @@ impl Pool {
 
     /// Takes the batch out of one queue, and out of the pool if nothing else keeps it.
     fn dequeue(&mut self, id: BatchId, origin: ValidatorId) {
-        let (share, pinned) = (&mut self.shares[origin.index()], self.pins.contains_key(&id));
+        let (pinned, bytes) = (self.is_pinned(id), self.share_of(id));
+        let share = &mut self.shares[origin.index()];
         let place =
             share.queue.iter().position(|queued| queued.id == id).expect("it is in each origin's queue");
         share.queue.remove(place);
-        share.loose_bytes -= if pinned { 0 } else { cost(id) };
+        share.loose_bytes -= if pinned { 0 } else { bytes };
         let origins = &mut self.held.get_mut(&id).expect("a queued batch is held").origins;
         origins.remove(origin);
         if origins.is_empty() && !pinned {
@@ -341,7 +414,7 @@ impl Pool {
         *pins += 1;
         if *pins == 1 {
             for origin in self.origins(id).iter() {
-                self.shares[origin.index()].loose_bytes -= cost(id);
+                self.shares[origin.index()].loose_bytes -= self.share_of(id);
             }
         }
     }
@@ -363,7 +436,7 @@ impl Pool {
         }
         for origin in self.origins(id).iter() {
             match self.fits(origin, id) || self.may_overdraw(origin, id) {
-                true => self.shares[origin.index()].loose_bytes += cost(id),
+                true => self.shares[origin.index()].loose_bytes += self.share_of(id),
                 false => self.dequeue(id, origin),
             }
         }
@@ -428,7 +501,8 @@ impl Pool {
     }
 
     /// Up to `bytes_max` of checked batches for a proposal, by their turns. So the smallest backlog goes first,
-    /// each origin's batches stay in order, and no stream of small batches can keep a large one out.
+    /// each origin's batches stay in order, and no stream of small batches can keep a large one out. One that costs more than
+    /// a full batch needs only the room for that, and takes all that it costs.
     pub fn select(
         &self,
         mut taken: Set<BatchId>,
@@ -448,8 +522,11 @@ impl Pool {
             heads.pop_first().filter(|_| selected.len() < PROPOSAL_BATCHES_MAX)
         {
             if taken.insert(id) {
-                let Some(left) = bytes_max.checked_sub(id.bytes as usize) else { break };
-                bytes_max = left;
+                let bytes = self.priced_bytes(id);
+                if bytes.min(BATCH_BYTES_MAX) > bytes_max {
+                    break;
+                }
+                bytes_max = bytes_max.saturating_sub(bytes);
                 selected.push(BatchRef { id, source });
             }
             heads.extend(next(source, place + 1, &taken));
@@ -465,6 +542,7 @@ impl Pool {
             self.remove(id);
             self.wasted.waste(Waste::Evicted, id.bytes as usize);
         }
+        self.surcharges.retain(|id, _| self.held.contains_key(id));
     }
 
     pub fn loose_bytes(&self) -> usize {

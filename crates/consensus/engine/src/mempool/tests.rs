@@ -42,8 +42,10 @@ fn idle() -> Progress {
     }
 }
 
+/// Its filling decodes as no order, so it costs its bytes.
 fn batch(number: u16, bytes: usize) -> Batch {
-    Batch::new(number.to_le_bytes().into_iter().cycle().take(bytes).collect()).unwrap()
+    Batch::new(number.to_le_bytes().into_iter().chain(std::iter::repeat(u8::MAX)).take(bytes).collect())
+        .unwrap()
 }
 
 fn hold(mempool: &mut Mempool, source: ValidatorId, batch: Batch) -> BatchRef {
@@ -299,7 +301,7 @@ fn other_work_excuses_a_leader_only_until_its_turns_are_used_up() {
         };
         let proposal = Proposal::new(content);
         time_until(|now| {
-            deadline.note_proposal(&proposal);
+            deadline.note_proposal(proposal.batch_bytes());
             deadline.check(now, TRIP, Excuse::Busy, own_since(Time(0))).own
         })
     };
@@ -566,4 +568,44 @@ fn five_liars_that_each_keep_a_batch_waiting_leave_an_honest_origin_its_head_sta
     };
     assert_eq!(head_start(0), HEAD_START_GAIN * 100_000);
     assert_eq!(head_start(5), head_start(0), "the liars have cost it its head start");
+}
+
+/// Unsigned orders that each open the most accounts, and so cost over half of a full batch.
+pub fn costly_batch(number: u8, orders: usize) -> Batch {
+    use switchyard_types::*;
+    let (key, count) = (PublicKey([number; 32]), limits::OPENED_AT_ONCE_MAX);
+    let order = MemberOrder::OpenAccounts { key, currency: CurrencyId(0), count };
+    let (id, terms) = (SubmissionId::new(Timestamp(0), &[number; 10]), Terms::of(Generation(Digest::ZERO)));
+    let content = Content { id, terms, name: None, action: Action::Member { member: LIAR, order } };
+    Batch::of(&vec![Submission { key, signature: Signature([0; 64]), content }; orders]).unwrap()
+}
+
+#[test]
+fn costly_orders_take_turns_the_pipeline_and_their_origins_window_as_large_batches_do() {
+    let mut mempool = mempool();
+    let costly = [ME, LIAR].map(|origin| {
+        Vec::from_iter(
+            (0..12).map(|number| hold(&mut mempool, origin, costly_batch(number + 20 * origin.0 as u8, 1))),
+        )
+    });
+    assert_eq!(mempool.room(Time(0)).window_bytes, 0);
+    let payments = hold(&mut mempool, ORIGIN, batch(1, 10_000));
+    let selected = mempool.select(Set::default(), 0, None);
+    assert_eq!((selected[0], selected.len()), (payments, 1 + 15));
+    let under_way = selected.iter().map(|batch| batch.id).collect();
+    assert_eq!(mempool.select(under_way, 20_000, None), [], "{costly:?}");
+}
+
+#[test]
+fn a_batch_that_costs_many_full_ones_fills_the_pipeline_and_from_version_6_on_is_not_taken() {
+    let mut mempool = mempool();
+    let [first, _] = [1, 2].map(|number| hold(&mut mempool, LIAR, costly_batch(number, 100)));
+    assert_eq!(mempool.select(Set::default(), 0, None), [first]);
+    assert_eq!(mempool.select([first.id].into_iter().collect(), 0, None), []);
+
+    mempool.pool.follow(switchyard_types::FormatVersion::V6);
+    assert_eq!(mempool.add(Time(0), costly_batch(3, 2), LIAR, Some(LIAR)), Arrival::NoRoom);
+    assert_eq!((mempool.pool.queue(LIAR).count(), mempool.pool.loose_bytes()), (0, 0));
+    let lawful = hold(&mut mempool, LIAR, costly_batch(4, 1));
+    assert_eq!(mempool.select(Set::default(), 0, None), [lawful]);
 }

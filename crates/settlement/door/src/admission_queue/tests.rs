@@ -12,6 +12,10 @@ impl Queued for Ticket {
     fn bytes(&self) -> usize {
         self.bytes
     }
+
+    fn cost(&self) -> usize {
+        self.bytes
+    }
 }
 
 fn tickets(numbers: std::ops::Range<u64>, bytes: usize) -> Vec<Ticket> {
@@ -256,4 +260,37 @@ fn what_passes_the_credit_is_refused_but_for_one_submission_that_began_within_it
     let mut admission =
         admission_queue.admit(Instant::now(), &visitor, stream, Some(&mut credit), 3 * 50_000);
     assert_eq!([(); 3].map(|()| admission.reserve(50_000).is_some()), [true, true, false]);
+}
+
+/// A short submission with this cost.
+struct Order(usize);
+
+impl Queued for Order {
+    fn bytes(&self) -> usize {
+        200
+    }
+
+    fn cost(&self) -> usize {
+        self.0
+    }
+}
+
+#[test]
+fn costly_orders_get_the_share_of_as_many_bytes_and_wait_without_being_refused() {
+    let (queue, now) = (AdmissionQueue::default(), Instant::now());
+    let room = Room { bytes: 1 << 20, window_bytes: 1 << 20, uplink_bytes: usize::MAX };
+    queue.set_intake(Ok(room));
+    for (cost, count) in [(60_000, 5000), (200, 20_000)] {
+        let orders = (0..count).map(|_| Order(cost)).collect();
+        assert!(queue.push(now, queue.new_stream_with_credit(), orders).is_empty());
+    }
+    let (mut of_orders, mut of_payments) = (0, 0);
+    for _ in 0..20 {
+        let costs = Vec::from_iter(queue.cut(now).runs.iter().flatten().map(Order::cost));
+        assert!(costs.iter().sum::<usize>() <= BATCH_BYTES_MAX);
+        costs
+            .into_iter()
+            .for_each(|cost| *if cost > 200 { &mut of_orders } else { &mut of_payments } += cost);
+    }
+    assert!(of_orders.abs_diff(of_payments) <= BATCH_BYTES_MAX, "{of_orders} and {of_payments}");
 }

@@ -85,7 +85,7 @@ async fn page(asker: &Asker, request: &RowsRequest) -> Result<RowsReply, Refusal
             &**loaded.iter().find(is_wanted).ok_or_else(|| at_odds(height))?;
         let (rows, proof) = tree.rows_of(id);
         let proof = if height > opened { encode(&proof).into() } else { Bytes::new() };
-        let block = RowsOfBlock { header: header.clone(), rows: Bytes::copy_from_slice(rows), proof };
+        let block = RowsOfBlock { header: header.clone(), rows: Bytes::copy_from_slice(&rows), proof };
         held.set(held.bytes() + block.encoded_len());
         reply.blocks.push(block);
         (reply.finality, covered, rows_bytes) =

@@ -214,6 +214,7 @@ impl<'a> Entrance<'a> {
         Ok(Ticket {
             stream: self.stream,
             number,
+            cost: switchyard_types::Glance::cost_of(&submission),
             submission,
             held,
             finalities: self.caller.finalities.clone(),

@@ -53,7 +53,7 @@ impl Intake {
 
     fn run(&self) {
         while let Some((runs, cut_at, turn)) = self.cut() {
-            let bytes = bytes_of(&runs);
+            let bytes = cost_of(&runs);
             let suspects = self.admit(runs, &turn);
             self.bytes_in_hand.fetch_sub(bytes, SeqCst);
             (self.context.sources.observe)(Stage::Intake, cut_at.elapsed());
@@ -76,7 +76,7 @@ impl Intake {
             overdue.into_iter().for_each(|ticket| ticket.refuse(context.refusal(cause, detail)));
             if let Some(first_arrival) = first_arrival {
                 next.due = now + Duration::from_micros(context.batch_interval_us.load(Relaxed));
-                self.bytes_in_hand.fetch_add(bytes_of(&runs), SeqCst);
+                self.bytes_in_hand.fetch_add(cost_of(&runs), SeqCst);
                 (context.sources.observe)(Stage::AdmissionQueue, now - first_arrival);
                 return Some((runs, now, next.turns.take()));
             }
@@ -170,18 +170,18 @@ impl Intake {
         for ticket in &mut tickets {
             ticket.submission = rest.split_to(ticket.submission.len());
         }
+        let cost = tickets.iter().map(Ticket::cost).sum();
         turn.wait();
         if self.context.pending.insert(batch.id(), tickets) {
             // In this order, a new word from the engine may count the batch twice for a moment, but cannot miss it.
-            let bytes = batch.bytes().len();
             (self.context.sources.engine)(Input::Submit(batch));
-            self.context.admission_queue.use_room(bytes);
+            self.context.admission_queue.use_room(cost);
         }
     }
 }
 
-fn bytes_of(runs: &[Vec<Ticket>]) -> usize {
-    runs.iter().flatten().map(Ticket::bytes).sum()
+fn cost_of(runs: &[Vec<Ticket>]) -> usize {
+    runs.iter().flatten().map(Ticket::cost).sum()
 }
 
 fn batch_of<'a>(tickets: impl Iterator<Item = &'a Ticket>) -> Option<Batch> {

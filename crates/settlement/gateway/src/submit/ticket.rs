@@ -18,6 +18,7 @@ pub struct Ticket {
     /// Its number on that stream.
     pub number: u64,
     pub submission: Bytes,
+    pub cost: usize,
     pub held: Charge,
     pub finalities: Arc<HeldFinalities>,
     /// Bounded by `held` and `finalities`.
@@ -41,6 +42,10 @@ pub struct Reply {
 impl Queued for Ticket {
     fn bytes(&self) -> usize {
         self.submission.len()
+    }
+
+    fn cost(&self) -> usize {
+        self.cost
     }
 
     fn is_abandoned(&self) -> bool {

@@ -57,7 +57,7 @@ async fn the_bytes_and_the_names_of_version_2_keep_their_receipts_after_the_upgr
     assert_eq!(validator.submit(&rerun).await.unwrap().inclusion.entry.submission, named);
     assert_eq!(cause(validator.submit(&next).await), Cause::Overtaken);
 
-    // The old names are not imported yet. The engine would charge this as junk, so the admission queue must stop it.
+    // The old names are not imported yet. No block could include this, so the gateway must stop it.
     let (new, before) =
         (validator.chain.pay_all(name("new"), vec![transfer(1, 2, 5)]), validator.chain.tip());
     assert_eq!(cause(validator.submit(&new).await), Cause::HistoryUnknown);

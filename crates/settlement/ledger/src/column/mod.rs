@@ -98,6 +98,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
 
     #[inline]
     pub fn get(&self, number: u32) -> &[u8; CELL] {
+        crate::work::count(1);
         let index = number as usize;
         self.pages[index / Self::PAGE_CELLS].as_chunks().0.get(index % Self::PAGE_CELLS).unwrap_or(&[0; CELL])
     }
@@ -105,6 +106,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     /// The cell may be the first of a new page.
     #[inline]
     pub fn set(&mut self, number: u32, cell: [u8; CELL]) {
+        crate::work::count(1);
         let before = std::mem::replace(self.cell_mut(number as usize), cell);
         self.written.push((number, before));
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use switchyard_types::limits::{BLOCK_TRANSFERS_MAX, END_REMEMBERED, PROPOSAL_EXPIRIES_MAX};
 use switchyard_types::{
-    AccountId, Content, DealState, FormatVersion, HoldKind, HoldLabels, HoldRecord, HoldState, LineRef,
-    Operation, Release, Timestamp, Transfer, share_id,
+    Account, AccountId, Content, DealState, FormatVersion, HoldKind, HoldLabels, HoldRecord, HoldState,
+    LineRef, Operation, Release, Timestamp, Transfer, ValidatorSet, share_id,
 };
 
 use super::table::Found;
@@ -32,10 +32,14 @@ pub struct Overdue {
 }
 
 /// What payers get back only after a proposal's submissions, although its deadline has passed.
-pub enum OverdueMoney {
-    Listed(HashMap<AccountId, u64>),
-    /// Some wait for later proposals. A list of those could be of any length, so all that is held may be overdue.
-    Backlog,
+pub struct OverdueMoney {
+    /// What this proposal releases.
+    listed: HashMap<AccountId, u64>,
+    /// The members with records that wait for later proposals. A list of those could be of any length, so all that their
+    /// accounts have held may be overdue.
+    backlogged: ValidatorSet,
+    /// Before version 6, any member's backlog counts as everybody's.
+    is_all_backlogged: bool,
 }
 
 /// How many records a proposal may end. The block before it has the time `since`.
@@ -66,16 +70,28 @@ impl State {
 
     pub fn overdue_money(&mut self, since: Timestamp, now: Timestamp) -> Option<OverdueMoney> {
         let allowed = expiries_allowed(since, now);
-        match self.holds.overdue(now, allowed + 1).len() {
-            0 => return None,
-            count if count > allowed => return Some(OverdueMoney::Backlog),
-            _ => {}
+        // Members take turns, so one more round shows each that has any left.
+        let found = self.holds.overdue(now, allowed + self.committee().numbers());
+        if found.is_empty() {
+            return None;
         }
-        let mut money = HashMap::default();
+        let backlogged = found.iter().skip(allowed).map(|its| self.sponsor(its.record.room.member)).collect();
+        let mut listed = HashMap::default();
         for release in self.overdue(since, now).into_iter().filter_map(|overdue| overdue.release) {
-            *money.entry(release.payer).or_default() += release.amount;
+            *listed.entry(release.payer).or_default() += release.amount;
         }
-        Some(OverdueMoney::Listed(money))
+        let is_all_backlogged = found.len() > allowed && !self.follows(FormatVersion::V6);
+        Some(OverdueMoney { listed, backlogged, is_all_backlogged })
+    }
+
+    /// The most that `payer` has yet to get back.
+    fn overdue_for(&self, payer: AccountId, overdue: &OverdueMoney) -> Option<u64> {
+        let is_backlogged = |its: &Account| {
+            overdue.is_all_backlogged || overdue.backlogged.contains(self.sponsor(its.member))
+        };
+        let has_backlog = !overdue.backlogged.is_empty();
+        let backlogged = has_backlog.then(|| self.accounts.get(payer).filter(is_backlogged)).flatten();
+        backlogged.map(|its| its.held).or_else(|| overdue.listed.get(&payer).copied())
     }
 
     /// Whether a line would lack funds only because `overdue` money is released after the submissions.
@@ -84,11 +100,7 @@ impl State {
         let spends = |line: &LineRef| matches!(line.detail.operation, Pay | Hold { .. } | Join(_) | Redeem);
         let mut balances = HashMap::default();
         content.lines().filter(spends).any(|LineRef { transfer: &Transfer { from, amount, .. }, .. }| {
-            let released = match overdue {
-                OverdueMoney::Listed(money) => money.get(&from).copied(),
-                OverdueMoney::Backlog => self.accounts.get(from).map(|payer| payer.held),
-            };
-            let Some(released @ 1..) = released else { return false };
+            let Some(released @ 1..) = self.overdue_for(from, overdue) else { return false };
             let left = balances.entry(from).or_insert_with(|| self.accounts.balance(from));
             let lacking = amount.saturating_sub(*left);
             *left = left.checked_sub(amount).unwrap_or(*left);

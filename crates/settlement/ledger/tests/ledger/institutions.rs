@@ -510,6 +510,7 @@ fn each_block_proves_exactly_the_rows_that_follow_from_its_lines() {
             }
             let tree = tree_of(&chain.ledger, block);
             let (bytes, proof) = tree.rows_of(id);
+            let bytes = &bytes[..];
             let rows = InstitutionRow::all_in(bytes).unwrap();
             assert_eq!(Vec::from_iter(rows.iter().map(|its| (its.index, its.line.clone()))), expected);
             assert!(
@@ -549,7 +550,7 @@ fn changed_rows_are_refused_or_decoded_as_they_came() {
     let line = chain.lines(&[hold(1, 5, 5, chain.in_seconds(9))]);
     let block = chain.execute(&[&[line]]).blocks().remove(0);
     chain.commit(1);
-    let bytes = tree_of(&chain.ledger, &block).rows_of(BANK).0.to_vec();
+    let bytes = tree_of(&chain.ledger, &block).rows_of(BANK).0;
     for (place, bit) in (0..bytes.len()).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
         let mut changed = bytes.clone();
         changed[place] ^= 1 << bit;

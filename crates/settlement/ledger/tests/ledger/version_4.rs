@@ -367,6 +367,45 @@ fn a_payment_waits_for_a_release_that_stands_in_a_backlog() {
     assert_eq!(chain.outcome(&payment), Settled);
 }
 
+/// The fate of a list whose second line lacks funds, while account 0 has a backlog of releases. Its `payer` has a hold that is
+/// not due.
+fn fate_beside_a_backlog(version: u32, payer: u32) -> Fate {
+    let mut chain = Chain::of(Genesis { version, ..genesis(8) });
+    let own = chain.lines(&[hold(payer, 2, OPENING_BALANCE - 10, chain.in_seconds(86_400))]);
+    let backlog = chain.lines(&vec![hold(0, 2, 1, chain.in_seconds(100)); 600]);
+    assert_eq!(chain.settle(&[own, backlog]).outcomes, [Held; 601]);
+    chain.wait(Duration::from_secs(101));
+    let list = chain.pay_all(vec![transfer(payer, 3, 1), transfer(payer, 3, 50)]);
+    chain.fate(&list)
+}
+
+#[test]
+fn from_version_6_on_no_payment_waits_for_the_backlog_of_another_member() {
+    assert_eq!([5, 6].map(|version| fate_beside_a_backlog(version, 1)), [Fate::Full, Fate::Included]);
+}
+
+#[test]
+#[should_panic(expected = "it waits for another customer's holds")]
+fn known_bug_a_payment_that_lacks_funds_waits_for_the_backlog_of_its_own_member() {
+    assert_eq!(
+        fate_beside_a_backlog(6, MEMBERS.into()),
+        Fate::Included,
+        "it waits for another customer's holds"
+    );
+}
+
+#[test]
+fn a_payment_waits_for_its_own_release_beside_the_backlog_of_another_member() {
+    let mut chain = Chain::new(4);
+    let own = chain.lines(&[hold(1, 2, 5, chain.in_seconds(100))]);
+    let backlog = chain.lines(&vec![hold(0, 2, 1, chain.in_seconds(100)); 600]);
+    chain.settle(&[own, backlog]);
+    chain.wait(Duration::from_secs(101));
+    let payment = chain.pay(1, 2, OPENING_BALANCE);
+    assert_eq!(chain.fate(&payment), Fate::Full);
+    assert_eq!(chain.outcome(&payment), Settled);
+}
+
 #[test]
 fn the_header_that_ends_an_old_version_is_stored_whole_if_it_keeps_a_post() {
     let mut chain = Chain::new(4);

@@ -111,6 +111,13 @@ impl Queued for Ticket {
     fn bytes(&self) -> usize {
         self.sent.bytes()
     }
+
+    fn cost(&self) -> usize {
+        match &self.sent {
+            Sent::Signed { encoding, .. } => switchyard_types::Glance::cost_of(encoding),
+            payments => payments.bytes(),
+        }
+    }
 }
 
 impl Gateway {
@@ -261,7 +268,7 @@ impl Cluster {
 
     pub(super) fn hand_over(&mut self, machine: MachineId, batch: Verified<Batch>) {
         self.log(Detail::Events, format_args!("{machine} is given batch {}", Brief(&batch.id().digest)));
-        self.process(machine).gateway.admission_queue.use_room(batch.bytes().len());
+        self.process(machine).gateway.admission_queue.use_room(batch.cost());
         if self.is_limited() {
             self.spread.begin(self.now(), batch.id());
         }

@@ -5,19 +5,18 @@ use switchyard_engine::wire::{BatchNumber, Message, Overdue};
 use crate::fixture::*;
 
 #[test]
-fn a_validator_that_sends_junk_is_rationed_and_the_others_are_not() {
+fn a_validator_that_sends_junk_keeps_no_other_waiting() {
     let mut cluster = quiet(lean("pbft", 4));
     let (liar, honest) = (3, [0, 1, 2]);
-    let before = cluster.machines[1].data_disk.used();
-    for _ in 0..200 {
+    for turn in 0..200 {
         let junk = Message::Batch(batch_of(&junk(&mut cluster, 2000)), BatchNumber::default());
         honest.iter().for_each(|&to| cluster.inject(liar, id(to), &junk));
+        if turn % 20 == 19 {
+            cluster.settle(honest[turn % 3], &honest, millis(500));
+        }
         cluster.run_for(millis(25));
     }
-    let stored = cluster.machines[1].data_disk.used() - before;
-    assert!(stored < 4 << 20, "{stored} bytes of 22 MB of junk were stored");
     all_settle(&mut cluster, &honest);
-    cluster.run_for(seconds(10));
     cluster.settle(liar, &honest, SOON);
 }
 
@@ -93,23 +92,8 @@ fn batches_that_only_the_leader_gets_do_not_make_it_look_late() {
     }
 }
 
-/// An honest admission queue can lose a race, and let one batch of junk through.
 #[test]
-fn a_leader_cannot_use_up_a_members_ration_by_naming_one_batch_many_times() {
-    let mut cluster = quiet(lean("pbft", 4));
-    let (leader, victim) = (cluster.leader().unwrap(), 3);
-    let repeat = |rival: &mut ProposalContent| rival.batches = rival.batches.repeat(15);
-    cluster.corrupt(leader, liars::equivocator((0..4).map(id).collect(), repeat));
-    for _ in 0..3 {
-        let slipped = batch_of(&junk(&mut cluster, 2000)).check(&cluster.genesis.id()).unwrap();
-        cluster.give(victim, switchyard_engine::Input::Submit(slipped));
-        cluster.run_for(millis(200));
-    }
-    assert!(cluster.takes_submissions(victim));
-}
-
-#[test]
-fn payments_that_become_late_in_a_stall_use_up_no_ration() {
+fn payments_that_become_late_in_a_stall_do_not_shut_their_validator_out() {
     let mut cluster = quiet(Setup::new("pbft", 4));
     [2, 3].into_iter().for_each(|machine| cluster.pause(machine));
     for _ in 0..40 {
@@ -122,26 +106,9 @@ fn payments_that_become_late_in_a_stall_use_up_no_ration() {
     cluster.settle(0, &[0, 1, 2, 3], SOON);
 }
 
-#[test]
-fn what_was_late_long_before_it_came_is_rationed() {
-    let mut cluster = quiet(lean("pbft", 4));
-    let content = junk(&mut cluster, 2000).content;
-    for _ in 0..2 {
-        cluster.run_for(seconds(125));
-        cluster.settle(0, &[0, 1, 2, 3], SOON);
-    }
-    for _ in 0..40 {
-        let late =
-            Content { id: SubmissionId::new(content.id.time(), &cluster.dice.bytes()), ..content.clone() };
-        cluster.submit(3, &Submission::sign(&cluster.genesis.id(), &SecretKey::from_seed(&[66; 32]), late));
-        cluster.run_for(millis(25));
-    }
-    assert!(!cluster.takes_submissions(3));
-}
-
 /// The payments have passed an honest admission queue, and their payer's member has a new key ordered just before them.
 #[test]
-fn payments_that_lose_a_race_with_a_new_key_use_up_no_ration() {
+fn payments_that_lose_a_race_with_a_new_key_do_not_shut_their_validator_out() {
     let mut cluster = quiet(lean("pbft", 4));
     let first = cluster.largest_payment();
     let Action::Transfers(transfers) = &first.content.action else { unreachable!() };
@@ -164,50 +131,26 @@ fn payments_that_lose_a_race_with_a_new_key_use_up_no_ration() {
     assert!(cluster.takes_submissions(3));
 }
 
-/// Whether a validator is shut out for passing on 4 MB that account 0 has signed under these `terms`.
-fn is_rationed_for(cluster: &mut Cluster, terms: Terms) -> bool {
-    for _ in 0..40 {
-        let content = Content { terms, ..junk(cluster, 2000).content };
-        let lapsed = Submission::sign(&cluster.genesis.id(), cluster.account_key(AccountId(0)), content);
-        cluster.submit(3, &lapsed);
-        cluster.run_for(millis(25));
-        assert!(!cluster.is_final(&lapsed));
-    }
-    !cluster.takes_submissions(3)
-}
-
+/// The lists have passed an honest gateway, and their payer's key leaves and returns just before them.
 #[test]
-fn what_signs_another_generation_or_none_is_rationed() {
-    for terms in [Terms::of(Generation(Digest([9; 32]))), Terms::VERSION_2] {
-        assert!(is_rationed_for(&mut quiet(lean("pbft", 4)), terms));
-    }
-}
-
-/// A lying leader can bring that fate about, by reversing an honest origin's batches.
-#[test]
-fn what_is_out_of_order_uses_up_no_ration() {
+fn payments_that_lose_a_race_with_a_returning_key_do_not_shut_their_validator_out() {
     let mut cluster = quiet(lean("pbft", 4));
-    let Content { id, terms, .. } = junk(&mut cluster, 1).content;
-    let after = Some(After { scope: Scope::Account(AccountId(0)), id });
-    assert!(!is_rationed_for(&mut cluster, Terms { after, ..terms }));
-}
-
-#[test]
-fn a_fence_or_a_deadline_uses_up_a_ration_only_once_every_admission_queue_must_have_known_of_it() {
-    for has_fence in [true, false] {
-        let mut cluster = quiet(lean("pbft", 4));
-        let action = Action::Account { account: AccountId(0), order: AccountOrder::RaiseFence { number: 2 } };
-        let content = Content { action, ..junk(&mut cluster, 1).content };
-        let not_after = (!has_fence).then(|| Timestamp(content.id.time().0 - 1_000_000));
-        let terms = Terms { fence: has_fence.then_some(1), not_after, ..content.terms };
-        let raise = Submission::sign(&cluster.genesis.id(), cluster.account_key(AccountId(0)), content);
-        cluster.submit(0, &raise);
-        cluster.expect("the fence is raised", SOON, |cluster| cluster.is_final(&raise));
-        assert!(!is_rationed_for(&mut cluster, terms));
-        for _ in 0..2 {
-            cluster.run_for(seconds(125));
-            cluster.settle(0, &[0, 1, 2, 3], SOON);
-        }
-        assert!(is_rationed_for(&mut cluster, terms));
+    let (account, own) = (AccountId(0), cluster.account_key(AccountId(0)).public_key());
+    let lists = Vec::from_iter((0..40).map(|_| {
+        let mut content = junk(&mut cluster, 2000).content;
+        let Action::Transfers(transfers) = &mut content.action else { unreachable!() };
+        transfers.iter_mut().for_each(|transfer| transfer.from = account);
+        Submission::sign(&cluster.genesis.id(), cluster.account_key(account), content)
+    }));
+    for key in [SecretKey::from_seed(&[67; 32]).public_key(), own] {
+        let order = cluster.order(0, MemberOrder::RekeyAccount { account, key });
+        cluster.submit(0, &order);
+        cluster.expect("the key changes", SOON, |cluster| cluster.is_final(&order));
     }
+    for list in &lists {
+        cluster.submit(3, list);
+        cluster.run_for(millis(25));
+    }
+    assert!(!lists.iter().any(|list| cluster.is_final(list)));
+    assert!(cluster.takes_submissions(3));
 }

@@ -201,7 +201,7 @@ fn a_liar_that_batches_anothers_submission_again_does_not_put_it_ahead() {
     });
 }
 
-/// The origin's batches reach the chain last to first, as a lying leader could order them. They are over twice the ration of junk.
+/// The origin's batches reach the chain last to first, as a lying leader could order them.
 #[test]
 fn an_origin_whose_batches_are_reversed_is_not_shut_out_and_gets_them_all_included() {
     let mut cluster = quiet(lean("pbft", 4));
