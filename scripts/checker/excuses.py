@@ -6,3 +6,4 @@ To excuse an open bug, give its claims a sentence of its own from here. Only a r
 # A slow machine can cause it. Only a run with --patient lets it pass.
 SLOW = "slow"
 NEW_MACHINES = "in a stall, old blocks cannot be read unless a quorum has kept the file `epochs`"
+LONG_COMMITS = "a validator that catches up can store many blocks under one certificate"

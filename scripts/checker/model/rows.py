@@ -20,7 +20,8 @@ def notice_of(entry: Parsed) -> tuple[int, int, int, str] | None:
         kind = {SIGN_OFF: 1, SIGN_ON: 2, None: 4}.get(s.raises, 3)
         return kind, s.scope, s.scope, str(s.raises) * (kind == 3)
     if s.kind == 1 and outcome == "opened":
-        return 5, entry.opened, entry.opened + s.order.count - 1, ""
+        count = getattr(s.order, "count", 1)  # A motion on a currency opens its issuer's account.
+        return 5, entry.opened, entry.opened + count - 1, ""
     return None
 
 
