@@ -34,6 +34,10 @@ class Worker:
         self.n, self.stopping = self.genesis.n, False
         self.refresh()
 
+    def has_slept_since(self, time: float) -> bool:
+        self.refresh()
+        return self.board["slept"] > time
+
     def refresh(self) -> None:
         self.board = json.loads((self.folder / "board.json").read_text())
 
