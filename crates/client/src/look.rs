@@ -4,7 +4,8 @@
 //! from the new ones, the same keys attest both chains. One outdated address must not then decide what a client believes.
 //! Nor must one liar be able to keep a change of members from it.
 //!
-//! 1. No answer is given without a look that has ended in the last few seconds. A busy client looks again in the background.
+//! 1. No answer is given without a look from the last few seconds. A busy client looks again in the background. One that has
+//!    lasted long counts from when it should have ended, since its first replies are that old.
 //! 2. A look waits for every address, since any quorum of replies may be from old machines.
 //! 3. A client must work though it can reach only one validator, so it waits only a second. An address that has
 //!    named another generation by then gets one more second to prove it.
@@ -48,12 +49,15 @@ const PROOF_MAX: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(15);
 /// How long after its end a look covers answers. The next begins when half of this has passed.
 const COVER: Duration = Duration::from_secs(5);
-/// This long after a recovery, no client answers by a look from before it, unless rule 4 has held that look open.
-pub const RECOVERY_NOTICE: Duration = COVER.saturating_add(SILENCE_MAX).saturating_add(PROOF_MAX);
+/// How long a look takes at most, unless rule 4 holds it open or the client sleeps.
+const LOOK_MAX: Duration = SILENCE_MAX.saturating_add(PROOF_MAX);
+/// This long after a recovery, no client answers by a look from before it.
+pub const RECOVERY_NOTICE: Duration = COVER.saturating_add(LOOK_MAX);
 /// Late replies are heard for this long, and then until the next look has begun.
 const LISTENING_MAX: Duration = Duration::from_secs(30);
 
-type Look = Shared<oneshot::Receiver<()>>;
+/// It gives the time from which it counts.
+type Look = Shared<oneshot::Receiver<Instant>>;
 
 #[derive(Default)]
 pub(crate) struct Looks {
@@ -78,8 +82,9 @@ impl Looks {
         self.covered_since.read().is_some_and(|since| since.elapsed() < age)
     }
 
-    fn cover(&self) {
-        *self.covered_since.write() = Some(Instant::now());
+    fn cover(&self, since: Instant) {
+        let mut covered_since = self.covered_since.write();
+        *covered_since = covered_since.max(Some(since));
     }
 }
 
@@ -116,8 +121,15 @@ impl Client {
             return looks.rivals.require_none(&self.shared.chain);
         }
         let deadline = (began + self.timeout).max(Instant::now() + SILENCE_MAX);
-        let look = async { while self.look().await.is_err() {} };
-        Box::pin(timeout_at(deadline, look)).await.map(|()| looks.cover()).map_err(|_| Error::Unavailable {
+        let look = async {
+            loop {
+                match self.look().await {
+                    Ok(since) if since.elapsed() < COVER => return looks.cover(since),
+                    _ => {}
+                }
+            }
+        };
+        Box::pin(timeout_at(deadline, look)).await.map_err(|_| Error::Unavailable {
             detail: "too many validators accept a connection and do not answer, so they may know of a recovery that the \
                      others have missed"
                 .into(),
@@ -139,7 +151,7 @@ impl Client {
                 faulty_max: epoch.current().committee().size() - epoch.current().quorum(),
                 patient_until: Instant::now() + SILENCE_MAX.min(self.timeout / 4),
                 proving: Arc::default(),
-                ends_at: Instant::now() + PAUSE_MAX,
+                began: Instant::now(),
             };
             let (listening, relieved) = oneshot::channel();
             *self.shared.looks.listening.lock() = Some(listening);
@@ -163,11 +175,11 @@ struct Survey {
     patient_until: Instant,
     /// Those that have named another generation or era.
     proving: Arc<Mutex<HashSet<LinkId>>>,
-    ends_at: Instant,
+    began: Instant,
 }
 
 impl Survey {
-    async fn run(mut self, ended: oneshot::Sender<()>, relieved: oneshot::Receiver<()>) {
+    async fn run(mut self, ended: oneshot::Sender<Instant>, relieved: oneshot::Receiver<()>) {
         let (unheard, last) = (self.looks.unheard.clone(), *self.looks.covered_since.read());
         let (looks, all, proving) = (self.looks.clone(), self.waiting.clone(), self.proving.clone());
         let asking = Asking { is_first: last.is_none(), proving: &proving, rivals: &looks.rivals, all: &all };
@@ -187,13 +199,14 @@ impl Survey {
             }
         }
         looks.rivals.drop_given_up(&all).await;
-        self.end();
-        ended.send(()).ok();
+        ended.send(self.end()).ok();
         replies.take_until(listened_enough).count().await;
     }
 
-    fn end(self) {
-        let (is_whole, has_waited_long) = (self.needed == 0, Instant::now() >= self.ends_at);
+    /// Returns the time from which it counts.
+    fn end(self) -> Instant {
+        let (is_whole, has_waited_long) = (self.needed == 0, self.began.elapsed() >= PAUSE_MAX);
+        let since = Instant::now().min(self.began + LOOK_MAX);
         for link in &self.waiting {
             let mut unheard = self.looks.unheard.lock();
             unheard.silent.insert(link.id());
@@ -203,8 +216,9 @@ impl Survey {
         }
         // A look that has found too few may have met an outage, which the answer has outlasted. So it only prolongs a cover.
         if is_whole || has_waited_long || self.looks.is_younger_than(COVER) {
-            self.looks.cover();
+            self.looks.cover(since);
         }
+        since
     }
 
     /// Rules 3 to 5. The `last` look ended then.
@@ -216,7 +230,7 @@ impl Survey {
                 && !mute.contains(&link.id())
         };
         if self.needed > 0 && self.waiting.iter().filter(may_be_paused).count() > self.faulty_max {
-            return Some(self.ends_at);
+            return Some(self.began + PAUSE_MAX);
         }
         let proving = self.proving.lock();
         let awaited = self.waiting.iter().filter(|link| !silent.contains(&link.id()));

@@ -49,6 +49,20 @@ pub fn replace_an_operator_key(folder: &Folder) {
 }
 
 #[test]
+fn status_warns_until_the_checkpoint_has_the_newest_keys() {
+    let Net { folder, .. } = &Net::start(10);
+    let warns = || {
+        let notes = folder.command("status").output().unwrap().stderr;
+        String::from_utf8(notes).unwrap().contains("since this folder's checkpoint")
+    };
+    assert!(!warns());
+    replace_an_operator_key(folder);
+    eventually(warns);
+    fs::rename(folder.path("stored.json"), folder.path("checkpoint.json")).unwrap();
+    assert!(!warns());
+}
+
+#[test]
 fn the_first_days_receipts_hold_under_a_checkpoint_after_many_changes_of_keys() {
     let Net { folder, processes } = &mut Net::start(10);
     folder

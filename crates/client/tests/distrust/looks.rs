@@ -110,6 +110,23 @@ async fn a_running_client_has_left_the_old_machines_once_a_recovery_is_called_do
     }
 }
 
+/// The only new machine answers first, and the recovery comes while the look waits for the paused old ones.
+#[tokio::test(start_paused = true)]
+async fn a_look_that_has_outlasted_a_recovery_covers_no_answer() {
+    tick_while_idle();
+    let net = three_blocks(&[MissedRecovery; 6]);
+    net.client.latest_header().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    (0..6).for_each(|old| net.move_away(old, Duration::from_secs(9)));
+    let recover = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        net.chain.lock().give_up_all();
+        (0..6).for_each(|old| net.move_away(old, Duration::ZERO));
+    };
+    let (is_misled, ()) = tokio::join!(is_misled(&net), recover);
+    assert!(!is_misled, "a reply from before the recovery covers the answer");
+}
+
 /// A network of version 5 with three blocks, whose first validators behave as given.
 fn in_version_5(conducts: &[Conduct]) -> Fakes {
     let net = Fakes::on(Chain::in_version(FormatVersion::V5), conducts);

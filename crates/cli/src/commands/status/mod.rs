@@ -148,7 +148,19 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         },
         State::Stalled | State::Behind | State::ClocksDiffer | State::Suspended => Exit::NotNow,
     };
+    if has_stale_checkpoint(&client) {
+        note!(
+            "warning: keys have been replaced since this folder's checkpoint, so it still believes a quorum of the old ones. \
+             Run `switchyard checkpoint`, compare the fingerprint with another member's, and save it as checkpoint.json"
+        );
+    }
     Ok(Report::new(text::render(&status), status).exit(exit))
+}
+
+/// Storing a newer one unasked would pin the chain of a thief who has spoken first.
+fn has_stale_checkpoint(client: &Client) -> bool {
+    let trusted_from = client.network().checkpoint.as_ref().map_or(EpochNumber(1), |its| its.trusted_from());
+    client.epochs().clone().pinned().trusted_from() > trusted_from
 }
 
 /// If all are slow, the cause is likely to be here, as with a name server that takes seconds.

@@ -54,7 +54,7 @@ impl Core {
             pending_switch: self.chain.tip.pending_switch.clone(),
             motions: self.chain.tip.motions,
             quorum: epoch.quorum(),
-            voters: self.peers.voters(now),
+            voters: self.peers.voters_heard(now),
             network_height: self.peers.network_height().max(self.quorum_height(now)),
             waiting_us: work.map_or(0, |since| (now - since.max(self.chain.last_commit)).as_micros() as u64),
             network_time: self.peers.network_time(now),

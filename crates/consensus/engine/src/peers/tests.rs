@@ -81,4 +81,7 @@ fn a_freeze_of_this_validator_is_no_silence_of_its_peers() {
     peers.thaw(thawed, ms(3000));
     assert!(peers.is_live(thawed, PEER));
     assert!(!peers.is_live(thawed + ms(1000), PEER));
+    assert!(!peers.status(thawed, PEER).live, "it reports a peer that it has not heard since");
+    peers.hear(thawed, PEER);
+    assert!(peers.status(thawed, PEER).live);
 }
