@@ -15,17 +15,22 @@ pub struct Root<'a> {
     pub node: Node<'a, 'a>,
     /// Such as `pacs.008`.
     pub family: &'static str,
+    /// The document quotes another message beside this one.
+    has_quotation: bool,
 }
 
 impl<'a> Root<'a> {
     /// A quoted one is found only if there is no other, since an earlier release may have paid it.
     pub fn find(document: &'a Document<'a>, rules: Rules) -> Result<Self> {
-        let all = document.descendants().filter_map(|node| Some(Self { node, family: family_of(node)? }));
+        let all = document
+            .descendants()
+            .filter_map(|node| Some(Self { node, family: family_of(node)?, has_quotation: false }));
         let (quoted, mut own): (Vec<_>, Vec<_>) = all.partition(|root| is_quoted(root.node));
         // Release 0.7.0 knew no notices, and paid a payment beside one.
         if rules == Rules::Earlier && own.iter().any(Self::is_payment) {
             own.retain(Self::is_payment);
         }
+        own.iter_mut().for_each(|root| root.has_quotation = !quoted.is_empty());
         let mut roots = if own.is_empty() { quoted } else { own }.into_iter();
         let root = roots.next().ok_or_else(|| {
             Kind::Malformed.because(
@@ -42,8 +47,10 @@ impl<'a> Root<'a> {
 
     /// Requires that it is what the bank has sent, and no attachment to a message of another kind.
     pub fn require_sole(&self) -> Result<()> {
-        let Self { node, family } = *self;
+        let Self { node, family, has_quotation } = *self;
         require!(!is_quoted(node), Unsupported, "the {family} is only quoted by a message of another kind");
+        // The other bank's adapter may be of release 0.9.0, which cannot read such a message.
+        require!(!has_quotation, Malformed, "send one Document at a time, and quote no other in it");
         let is_beside = |other: Node| {
             is_named(other, "Document")
                 && !node.ancestors().any(|its| its == other)

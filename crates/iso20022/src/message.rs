@@ -118,7 +118,7 @@ pub fn decode(bytes: &[u8], rules: Rules, origin: &mut Origin) -> Result<Message
     let text = xml::to_text(bytes)?;
     let document = xml::parse(&text, rules)?;
     let found = Root::find(&document, rules)?;
-    let Root { node, family } = found;
+    let Root { node, family, .. } = found;
     if !found.is_payment() {
         found.require_sole()?;
     }
@@ -155,7 +155,7 @@ pub fn transactions<'a>(root: Element<'a>, name: &str) -> Result<Vec<Element<'a>
 }
 
 fn payments<'a>(found: &Root<'a>, message_id: &str, rules: Rules) -> Result<Vec<Instruction>> {
-    let Root { node, family } = *found;
+    let Root { node, family, .. } = *found;
     let (root, is_return) = (Element(Some(node)), family == "pacs.004");
     let header = root.at("GrpHdr")?;
     // The banks that instruct and are instructed settle. Where a message leaves them out, they are the nearest in its chain.

@@ -243,16 +243,18 @@ fn a_payment_pays_in_any_envelope_and_not_as_a_quotation() {
 }
 
 #[test]
-fn a_message_that_quotes_a_payment_is_read_as_what_it_is() {
+fn a_message_that_quotes_a_payment_is_not_taken_for_that_payment() {
     let quotation = format!("<SplmtryData><Envlp>{}</Envlp></SplmtryData>", &PAYMENT[DECLARATION.len()..]);
     let read = |sample: &str, end: &str, rules| {
         let message = sample.replace(end, &(quotation.clone() + end));
-        decode(message.as_bytes(), rules, &mut Origin::default()).unwrap()
+        decode(message.as_bytes(), rules, &mut Origin::default())
     };
     for rules in [Rules::Present, Rules::Earlier] {
-        assert!(matches!(read(RECALL, "</FIToFIPmtCxlReq>", rules), Message::Notice(_)));
-        let Message::Payments(all) = read(RETURN, "</TxInf>", rules) else { panic!("no payment") };
-        assert!(matches!(&all[..], [one] if matches!(one.form, Form::Return(_)) && one.terms.is_ok()));
+        assert_eq!(read(RECALL, "</FIToFIPmtCxlReq>", rules).unwrap_err().kind.reason(), "FF01");
+        let Ok(Message::Payments(all)) = read(RETURN, "</TxInf>", rules) else { panic!("no payment") };
+        assert!(
+            matches!(&all[..], [one] if matches!(one.form, Form::Return(_)) && verdict(&one.terms) == "FF01")
+        );
     }
 }
 

@@ -125,6 +125,12 @@ impl Adapter {
                 || directory.knows(transfer.from) && directory.knows(transfer.to))
     }
 
+    /// Whether the inbox lacks a message that its payer should still send.
+    pub(super) fn awaits_message(&self, booked: &Booked) -> Result<bool> {
+        let is_due = self.expects_inbox_message(booked) && booked.time >= self.oldest_due();
+        Ok(is_due && self.text_of(booked)?.is_none())
+    }
+
     /// A payer has usually dropped its copies of earlier messages. Wrong clocks only change how often they are asked for.
     fn oldest_due(&self) -> Timestamp {
         time::ago(DAY * HISTORY_DAYS, self.client.id_time())

@@ -10,7 +10,7 @@ use super::keys::{Identity, SummaryKeys};
 use super::parties::{Evidence, Party};
 use super::search::another_payment;
 use crate::books::booked::Booked;
-use crate::books::payment::State;
+use crate::books::payment::{Payment, State};
 use crate::caller::Caller;
 use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
@@ -65,7 +65,32 @@ impl Adapter {
         let mention = terms.original.as_deref().expect("it is a return");
         let (identity, original) = self.original_of(instruction, Some(mention)).await?;
         self.require_no_namesake(&Caller::of_all_accounts(), mention, &original, |_| true).await?;
+        match instruction.ids.uetr {
+            Some(_) => self.require_unreturned_by_tx_id(instruction).await?,
+            None => require!(
+                !self.awaits_message(&original)?,
+                Unknown,
+                "the original's message has yet to come, and a TxId alone may mean another payment. Send the return again"
+            ),
+        }
         Ok((identity, accounts_of(&original)))
+    }
+
+    /// The same return without its UETR has another key, under which it may have been counted against a namesake.
+    async fn require_unreturned_by_tx_id(&self, instruction: &Summary) -> Result<()> {
+        let mut bare = instruction.clone();
+        bare.ids.uetr = None;
+        let directory = &self.iso.directory();
+        let is_banks = |it: &Booked| directory.may_have_used(&instruction.payer, it.line.transfer.from);
+        for identity in bare.identities(directory).into_iter().filter(|_| !bare.ids.transaction.is_empty()) {
+            let earlier = self.read_fresh(|index| index.sent_by_each(identity.key, is_banks)).await?;
+            require!(
+                earlier.iter().all(Payment::is_rejected),
+                Conflict,
+                "a return with this RtrId and OrgnlTxId has been paid without a UETR, so this one was not made"
+            );
+        }
+        Ok(())
     }
 
     /// A return that has been paid counts against its original whatever its `mention` said, so it gives none.

@@ -57,7 +57,7 @@ fn status_warns_until_the_checkpoint_has_the_newest_keys() {
     };
     assert!(!warns());
     replace_an_operator_key(folder);
-    eventually(warns);
+    folder.await_status(|_| warns());
     fs::rename(folder.path("stored.json"), folder.path("checkpoint.json")).unwrap();
     assert!(!warns());
 }

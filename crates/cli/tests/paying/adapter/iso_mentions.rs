@@ -254,8 +254,51 @@ fn a_return_counts_only_against_the_payment_that_agrees_with_all_of_it() {
             expect(&give_back(&[&parts[0], &parts[1]]), &rejected(reason));
         }
         expect(&give_back(&[&about("TREASURY", "009"), &original(&both)]), SETTLED);
-        expect(&give_back(&[&about("RETAIL", "009"), &original(&id)]), SETTLED);
+        let retail = element("RtrId", "S") + &about("RETAIL", "009") + &original(&id);
+        expect(&send(b, &pacs_004(B, A, &retail)), SETTLED);
     });
+}
+
+/// The `TxId` 7 has a pacs.008 without a UETR, and a pacs.009 with one. The payee loses its inbox, and the payer is away. These
+/// are the replies to one return, under each of the original's `ids` in turn.
+fn returns_after_a_lost_inbox(is_instant: bool, ids: [&str; 2]) -> [String; 2] {
+    let (net, banks, id) = (start_net(), Banks::new(), element("TxId", "7"));
+    let [a, b] = [0, 1].map(|member| banks.start(&net.folder, member, &member.to_string()));
+    if is_instant {
+        let paying = hold(&a, &b, pacs_008(A, B, &id));
+        send(&b, &pacs_002("ACCP", &[&original(&id), &agents(B, A)]));
+        expect(&paying.join().unwrap(), PAID);
+    } else {
+        expect(&send(&a, &pacs_009(A, B, &id)), PAID);
+    }
+    expect(&send(&a, &pacs_009(A, B, &(id + &uetr(1)))), PAID);
+    drop((a, b));
+    for file in ["inbox.db", "inbox.db-wal"] {
+        std::fs::remove_file(net.folder.path(format!("1/data/{file}"))).ok();
+    }
+    let b = banks.start(&net.folder, 1, "1");
+    ids.map(|ids| send(&b, &pacs_004(B, A, &(element("RtrId", "R") + &original(ids)))))
+}
+
+#[test]
+fn a_return_is_paid_once_although_the_inbox_has_lost_its_original_and_a_namesake() {
+    let (id, both) = (element("TxId", "7"), element("TxId", "7") + &uetr(1));
+    let [first, second] = returns_after_a_lost_inbox(false, [&id, &both]);
+    expect(&first, "<TxSts>PDNG<");
+    expect(&second, SETTLED);
+    let [first, second] = returns_after_a_lost_inbox(true, [&id, &both]);
+    expect(&first, SETTLED);
+    expect(&second, &rejected("AM05"));
+}
+
+/// A known issue. Nobody sends a pacs.008 again, and a return's key does not lead from a `TxId` to a UETR.
+#[test]
+#[should_panic(expected = "it is paid twice")]
+fn known_bug_a_return_that_is_repeated_without_its_uetr_counts_against_a_lost_namesake() {
+    let (id, both) = (element("TxId", "7"), element("TxId", "7") + &uetr(1));
+    let [first, second] = returns_after_a_lost_inbox(true, [&both, &id]);
+    expect(&first, SETTLED);
+    assert!(!second.contains(SETTLED), "it is paid twice");
 }
 
 #[test]
