@@ -69,6 +69,7 @@ with Net(4, *FLAGS, port=7400) as net:
     flags = [
         f"--config.file={net.file('prometheus.yml', json.dumps(config))}",
         "--web.listen-address=127.0.0.1:9090",
+        f"--storage.tsdb.path={net.tmp / 'samples'}",
     ]
     prometheus = subprocess.Popen(
         ["prometheus", *flags], cwd=net.tmp, stderr=subprocess.DEVNULL, start_new_session=True
