@@ -60,7 +60,7 @@ impl Client {
     }
 
     /// Those of the `numbers` that more validators than can lie say are `member`'s.
-    async fn accounts_among(
+    pub(crate) async fn accounts_among(
         &self,
         member: ValidatorId,
         numbers: Range<u32>,

@@ -165,8 +165,14 @@ impl Adapter {
     }
 
     async fn entries(&self, caller: &Caller, lines: &[Booked]) -> Result<Vec<Entry>> {
-        let named = lines.iter().flat_map(|booked| booked.line.as_ref().accounts());
-        let listed: BTreeSet<_> = named.filter(|account| caller.lists(*account)).collect();
+        // Only accounts that exist have effects, and only those are remembered. A refused deal can name a thousand others.
+        let mut listed = BTreeSet::new();
+        for booked in lines {
+            booked.line.as_ref().effects(booked.outcome, |account| {
+                listed.extend(caller.lists(account).then_some(account));
+                false
+            });
+        }
         let found = try_join_all(listed.iter().map(|account| self.find_own(caller, *account))).await?;
         let mut units = HashMap::default();
         for (account, own) in listed.into_iter().zip(found) {

@@ -20,6 +20,9 @@ use crate::database::{self, Readers, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
 
+/// A line of a deal can have 20 kB, where a payment has about a hundred bytes.
+const PAGE_BYTES_AMPLE: u32 = 2 << 20;
+
 const SETTINGS: &str =
     "PRAGMA synchronous = NORMAL; PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 32768";
 /// Keys and tags are random, so each insertion rewrites a page of its index. Hence those hold only 8 bytes of a hash, and a
@@ -246,12 +249,18 @@ impl Index {
         Ok(self.of_hold(hold)?.into_iter().find(|booked| booked.hold_end().is_some()))
     }
 
-    /// The lines of whole blocks after `after`, and the last of those blocks. It stops at `until`, or once it has `ample`.
+    /// The lines of whole blocks after `after`, and the last of those blocks. It stops at `until`, or once it has `ample`
+    /// lines or [`PAGE_BYTES_AMPLE`].
     pub fn page(&self, after: Height, until: Height, ample: u32) -> Result<(Vec<Booked>, Height)> {
-        let (start, sql) = (
-            place(after.next(), 0),
-            "SELECT line FROM lines WHERE place >= ? ORDER BY place LIMIT 1 OFFSET ?",
-        );
+        let start = place(after.next(), 0);
+        let sql = "SELECT length(line) FROM lines WHERE place >= ? ORDER BY place LIMIT ?";
+        let (lengths, mut bytes) = (self.0.query(sql, params![start, ample], |row| row.get::<_, u32>(0))?, 0);
+        let is_full = |length: &u32| {
+            bytes += length;
+            bytes > PAGE_BYTES_AMPLE
+        };
+        let ample = lengths.iter().position(is_full).map_or(ample, |count| count as u32);
+        let sql = "SELECT line FROM lines WHERE place >= ? ORDER BY place LIMIT 1 OFFSET ?";
         let last = self.0.query(sql, params![start, ample], |row| decode::<Booked>(row, 0))?;
         let last = last.first().map_or(until, |last| last.height.min(until));
         let sql = "SELECT line FROM lines WHERE place >= ? AND place < ? ORDER BY place";

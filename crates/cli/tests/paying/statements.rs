@@ -55,6 +55,24 @@ fn a_member_follows_its_credits_from_a_height() {
 }
 
 #[test]
+fn a_member_finds_its_credits_among_thousands_of_accounts_that_were_opened_after_the_genesis() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    for (member, count) in [(2, 3_000), (1, 2), (3, 3_000), (1, 1)] {
+        let key = new_key(folder, &format!("{member}-{count}.key"));
+        folder.run(&format!("account open --member {member} --count {count} --public-key {key}")).done();
+    }
+    let rows = String::from_iter((100..6_103).map(|to| format!("2,{to},{}\n", to % 7 + 1)));
+    folder.write("pay.csv", &format!("from,to,amount\n{rows}"));
+    folder.run("submit pay.csv --name wages").done();
+    let last = number(&folder.run("transfer --from 2 --to 3 --amount 1").json["height"]);
+
+    let feed = folder.run(&format!("credits --member 1 --from-height 1 --until-height {last}")).done();
+
+    let payees = feed["credits"].as_array().unwrap().iter().map(|credit| number(&credit["to"]));
+    assert_eq!(Vec::from_iter(payees), [3_100, 3_101, 6_102]);
+}
+
+#[test]
 fn a_period_closes_once_it_has_ended_although_the_chain_is_idle_and_never_before() {
     let Net { folder, processes: _running } = &Net::start(1_000);
     let statement = |until| folder.run(&format!("statement --account 1 --since 2020-01-01 --until {until}"));

@@ -1,10 +1,13 @@
 //! The feed that checks whole blocks, so that no validator's word is needed for what is not in them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
-use switchyard_types::{AccountId, Block, Entry, ValidatorId};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use switchyard_types::{AccountId, Block, Entry};
 
+use super::membership::Membership;
 use super::{FeedBlock, Place};
+use crate::accounts::REQUESTS_AT_ONCE;
 use crate::trail::bookmark_of;
 use crate::{Bookmark, Client, Error, Follower, Holder, Movement, Proofs, Row};
 
@@ -16,14 +19,13 @@ pub(super) struct ByBlocks {
 /// Tells the holder's accounts from the others.
 struct Owners {
     holder: Holder,
-    /// Of accounts that the genesis does not list. An account never changes its member.
-    members: HashMap<AccountId, ValidatorId>,
+    membership: Membership,
 }
 
 impl ByBlocks {
     pub fn new(client: &Client, holder: Holder, place: &Place) -> Self {
         let follower = client.follow_after(place.next, place.last.clone());
-        Self { follower, owners: Owners { holder, members: HashMap::new() } }
+        Self { follower, owners: Owners { holder, membership: Membership::default() } }
     }
 
     pub async fn next(&mut self, client: &Client, place: &Place) -> Result<Vec<FeedBlock>, Error> {
@@ -52,7 +54,7 @@ impl Client {
     /// What a [feed](Self::feed) of `holder` would give for these `blocks`, which the caller has proved to be canonical.
     pub async fn rows_in(&self, holder: Holder, blocks: Vec<Block>) -> Result<Vec<FeedBlock>, Error> {
         self.refuse_institution("read an archive")?;
-        let (mut owners, mut bookmarks) = (Owners { holder, members: HashMap::new() }, Vec::new());
+        let (mut owners, mut bookmarks) = (Owners { holder, membership: Membership::default() }, Vec::new());
         owners.look_up(self, owners.strangers(self, &blocks.iter())).await?;
         for Block { header, .. } in &blocks {
             bookmarks.push(bookmark_of(self, header, header.hash()).await?);
@@ -63,9 +65,20 @@ impl Client {
 
 impl Owners {
     async fn look_up(&mut self, client: &Client, strangers: Vec<AccountId>) -> Result<(), Error> {
-        if !strangers.is_empty() {
+        let Holder::Member(member) = self.holder else { return Ok(()) };
+        // A range has no proof, and the word of a sole source would let it pass others' lines off as the member's.
+        if let Some(ranges) = self.membership.ranges_for(&strangers).filter(|_| client.only.is_none()) {
+            let read = || {
+                let reads =
+                    Vec::from_iter(ranges.iter().map(|its| client.accounts_among(member, its.clone())));
+                stream::iter(reads).buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>()
+            };
+            let found = client.on_canonical_chain(None, read).await?;
+            ranges.into_iter().zip(found).for_each(|(range, own)| self.membership.learn_range(range, &own));
+        } else if !strangers.is_empty() {
             let read = client.accounts(&strangers, None, Proofs::Checked).await?;
-            self.members.extend(strangers.into_iter().zip(read.accounts.iter().map(|state| state.member)));
+            let are_own = read.accounts.iter().map(|state| state.member == member);
+            self.membership.learn_singles(strangers.into_iter().zip(are_own));
         }
         Ok(())
     }
@@ -81,12 +94,14 @@ impl Owners {
 
     /// None if the account's member must be looked up first.
     fn is_own(&self, client: &Client, account: AccountId) -> Option<bool> {
-        Some(match self.holder {
-            Holder::Account(own) => account == own,
-            Holder::Member(own) => {
-                client.network().member_of(account).or_else(|| self.members.get(&account).copied())? == own
-            }
-        })
+        match self.holder {
+            Holder::Account(own) => Some(account == own),
+            Holder::Member(own) => client
+                .network()
+                .member_of(account)
+                .map(|its| its == own)
+                .or_else(|| self.membership.is_own(account)),
+        }
     }
 
     /// The accounts that have effects in `run`, and may or may not be the holder's.

@@ -3,6 +3,7 @@
 mod account;
 mod blocks;
 mod institution;
+mod membership;
 
 use switchyard_types::Height;
 
