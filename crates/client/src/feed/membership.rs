@@ -74,8 +74,8 @@ mod tests {
         const ACCOUNTS: u64 = 4_000_000;
         let is_own = |account: &AccountId| account.0 % 49 == 1;
         let (mut membership, mut singles, mut ranges) = (Membership::default(), 0, 0);
-        for block in 0..1_000 {
-            let line = |number| AccountId(((block * 1_000 + number) * 2_654_435_761 % ACCOUNTS) as u32);
+        for block in 0..1_000u64 {
+            let line = |number: u64| AccountId(((block * 1_000 + number) * 2_654_435_761 % ACCOUNTS) as u32);
             let named = Vec::from_iter((0..1_000).map(line));
             let strangers =
                 Vec::from_iter(named.iter().copied().filter(|its| membership.is_own(*its).is_none()));
