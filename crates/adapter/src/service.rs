@@ -192,6 +192,7 @@ impl Service {
         tokio::select! {
             ended = tokio::spawn(adapter.clone().follow()) => match ended.expect("the follower has panicked") {},
             never = adapter.keep_tenure() => match never {},
+            ended = tokio::spawn(adapter.clone().keep_reinstating_rejections()) => match ended.expect("a task has panicked") {},
             never = adapter.keep_following_records() => match never {},
             never = adapter.clone().keep_inbox_whole() => match never {},
             ended = tokio::spawn(adapter.clone().keep_mirroring()) => match ended.expect("a task has panicked") {},

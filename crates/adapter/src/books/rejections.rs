@@ -83,6 +83,12 @@ impl Index {
         })
     }
 
+    /// The payments that had been rejected when a rollback undid them, unless the index has retired that rollback's blocks.
+    pub fn recent_undone_rejections(&self) -> Result<Vec<Payment>> {
+        let sql = "SELECT payment FROM undone_rejections WHERE tip >= (SELECT base FROM span) ORDER BY rowid";
+        Ok(self.0.query(sql, [], |row| decode(row, 0))?)
+    }
+
     /// How `hold` has ended without paying, even if a rollback has opened it again.
     pub fn unpaid_end(&self, hold: HoldId) -> Result<Option<HoldState>> {
         // The line comes first, since it may be undone between the two reads.

@@ -3,6 +3,8 @@
 
 use std::ops::ControlFlow;
 
+use switchyard_types::Outcome;
+
 use super::booked::Booked;
 use super::index::{Among, Index};
 use super::payment::Payment;
@@ -33,7 +35,10 @@ impl Found {
             // Otherwise the key has been forgotten and used again, so the earlier payment says nothing of this one.
             Some(best) if !next.is_long_after(&best) => {
                 are_several |= best.payer() != next.payer() || !best.is_rejected() && !next.is_rejected();
-                if best.is_rejected() && !next.is_rejected() { next } else { best }
+                // A rejection that has been put back on the chain no longer shows its cause.
+                let is_reinstated =
+                    best.first.outcome == Outcome::LinkedFailed && best.first.line == next.first.line;
+                if best.is_rejected() && (!next.is_rejected() || is_reinstated) { next } else { best }
             }
             _ => next,
         };

@@ -9,6 +9,7 @@ pub mod mark;
 mod one_fence;
 pub mod payments;
 pub mod readiness;
+mod reinstatement;
 pub mod requests;
 pub mod sender;
 mod standby;

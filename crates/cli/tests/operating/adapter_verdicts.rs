@@ -10,6 +10,15 @@ use crate::adapter::service::Adapter;
 use crate::fixture::Net;
 use crate::given_up::{ALL, Doomed};
 
+fn start(doomed: &Doomed, dir: &str) -> Adapter {
+    Adapter::start(
+        doomed
+            .net
+            .folder
+            .command(&format!("adapter --member 0 --listen 127.0.0.1:0 --timeout 100 --dir {dir}")),
+    )
+}
+
 #[test]
 fn a_rejected_issue_stays_rejected_and_none_is_made_while_the_gap_is_open() {
     let mut spec = Spec::local(4, 40, "pbft", FaultModel::Byzantine).unwrap();
@@ -18,30 +27,51 @@ fn a_rejected_issue_stays_rejected_and_none_is_made_while_the_gap_is_open() {
     net.start_all();
     let mut doomed = Doomed::of(net);
     let issuer = doomed.run("currency list").done()["currencies"][0]["issuer"].take();
-    let start = |doomed: &Doomed| {
-        Adapter::start(
-            doomed.net.folder.command("adapter --member 0 --dir a --listen 127.0.0.1:0 --timeout 100"),
-        )
-    };
     let order = |amount: &str| json!({"issuer": issuer, "to": 9, "amount": amount, "currency": "EUR"});
-    let adapter = start(&doomed);
+    let (adapter, standby) = (start(&doomed, "a"), start(&doomed, "b --standby"));
     doomed.run("account freeze 9 --member 1").done();
     assert_eq!(adapter.put("/v1/issues/first", &order("5.00")).json(422)["cause"], "frozen");
     doomed.run("account unfreeze 9 --member 1").done();
     adapter.put("/v1/issues/second", &order("5.00")).json(200);
-    drop(adapter);
+    standby.get("/v1/feed").json(200);
+    drop((adapter, standby));
 
     doomed.recover(&ALL);
     doomed.run("account unfreeze 9 --member 1");
     doomed.run("currency resume EUR").done();
-    let adapter = start(&doomed);
+    let adapter = start(&doomed, "a");
     adapter.put("/v1/issues/second", &order("5.00")).fails(503, "history_missing");
     adapter.accept_gaps();
     let repeat = adapter.put("/v1/issues/first", &order("5.00")).json(422);
     assert_eq!((&repeat["cause"], &repeat["repeat"]), (&json!("frozen"), &json!(true)));
     adapter.put("/v1/issues/first", &order("6.00")).fails(409, "conflict");
     assert_eq!(adapter.put("/v1/issues/second", &order("5.00")).json(200)["repeat"], false);
+    let successor = start(&doomed, "b");
+    successor.accept_gaps();
+    successor.put("/v1/issues/first", &order("5.00")).json(422);
     assert_eq!(doomed.run("balance 9").done()["balance"], 1500);
+}
+
+#[test]
+fn a_rejection_that_one_database_has_kept_holds_at_an_adapter_that_has_never_seen_it() {
+    let mut doomed = Doomed::start();
+    let order = json!({"from": 0, "to": 9, "amount": "100", "currency": "XXX"});
+    let first = start(&doomed, "first");
+    doomed.run("account freeze 9 --member 1").done();
+    first.pay("rejected", &order).json(422);
+    drop(first);
+
+    crate::suspension::lose(&mut doomed);
+    let first = start(&doomed, "first --standby");
+    doomed.net.folder.await_status(|_| first.get("/v1/feed").body.contains("linked_failed"));
+    doomed.net.folder.resume_members();
+    doomed.run("account unfreeze 9 --member 1");
+    let second = start(&doomed, "second");
+    second.accept_gaps();
+    assert_eq!(second.pay("rejected", &order).json(422)["repeat"], true);
+    assert_eq!(first.pay("rejected", &order).json(422)["cause"], "frozen");
+    second.pay("replacement", &order).json(200);
+    assert_eq!(doomed.run("balance 9").done()["balance"], 1100);
 }
 
 #[test]
