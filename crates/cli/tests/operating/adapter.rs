@@ -394,6 +394,15 @@ fn an_enquiry_gives_a_rejection_that_a_rollback_has_undone() {
     expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), &rejected("MS03"));
 }
 
+/// The `adapter` pays no key. An earlier one may have put the rejection of the key `rejected` back on the chain.
+fn expect_an_open_gap(adapter: &Adapter, order: &serde_json::Value) {
+    adapter.pay("unused", order).fails(503, "history_missing");
+    match adapter.pay("rejected", order) {
+        reply if reply.status == 422 => assert_eq!(reply.json(422)["cause"], "linked_failed"),
+        reply => reply.fails(503, "history_missing"),
+    }
+}
+
 #[test]
 fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     let mut doomed = Doomed::start();
@@ -423,7 +432,7 @@ fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     adapter.pay("rejected", &order).json(422);
     drop(adapter);
     std::fs::remove_dir_all(doomed.net.folder.path("lost/data")).unwrap();
-    start(&doomed, "lost").pay("rejected", &order).fails(503, "history_missing");
+    expect_an_open_gap(&start(&doomed, "lost"), &order);
     assert_eq!(doomed.run("balance 9").done()["balance"], 1100, "the rejected key has paid");
 }
 
@@ -455,7 +464,7 @@ fn an_accepted_rollback_does_not_cover_a_backup_that_has_read_another_undone_cha
 
     std::fs::remove_dir_all(&data).unwrap();
     std::fs::rename(&backup, &data).unwrap();
-    start(&doomed).pay("rejected", &order("1")).fails(503, "history_missing");
+    expect_an_open_gap(&start(&doomed), &order("1"));
 }
 
 /// With validators that prune after a few payments, or not at all.

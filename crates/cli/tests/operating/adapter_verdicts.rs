@@ -74,8 +74,8 @@ fn a_rejection_that_one_database_has_kept_holds_at_an_adapter_that_has_never_see
     assert_eq!(doomed.run("balance 9").done()["balance"], 1100);
 }
 
-#[test]
-fn a_payee_accepts_no_hold_that_it_has_rejected_and_denies_no_payment_while_its_gap_is_open() {
+/// Gives the payee's adapter, once a rollback has undone its rejection of a pacs.008 and has kept the hold.
+fn after_an_undone_rejection() -> (Doomed, Banks, Adapter) {
     let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
     banks.directory = banks.directory.replace("EUR", "XXX");
     let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
@@ -85,6 +85,22 @@ fn a_payee_accepts_no_hold_that_it_has_rejected_and_denies_no_payment_while_its_
     expect(&paying.join().unwrap(), &rejected("MS03"));
 
     doomed.recover(&ALL);
+    (doomed, banks, c)
+}
+
+/// A known issue: the hold is open again, and only the database that has seen its rejection refuses to accept it.
+#[test]
+#[should_panic(expected = "the rejected payment has settled")]
+fn known_bug_a_payees_new_database_accepts_a_hold_whose_rejection_was_undone() {
+    let (doomed, banks, _) = after_an_undone_rejection();
+    let payee = banks.start(&doomed.net.folder, 2, "new");
+    let answer = send(&payee, &pacs_002("ACCP", &[&original(&uetr(1))]));
+    assert!(!answer.contains("<TxSts>ACSC<"), "the rejected payment has settled");
+}
+
+#[test]
+fn a_payee_accepts_no_hold_that_it_has_rejected_and_denies_no_payment_while_its_gap_is_open() {
+    let (doomed, _banks, c) = after_an_undone_rejection();
     let unknown = original(&uetr(2));
     let questions = [pacs_028(&[&unknown, &agents(A, C)]), pacs_002("ACCP", &[&unknown])];
     c.await_gaps();

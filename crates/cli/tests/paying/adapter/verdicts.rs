@@ -10,6 +10,7 @@ use super::json::{order, with};
 use super::messages::{SETTLED, expect, send};
 use super::service::Http;
 use super::{start_adapter, start_net};
+use crate::calendar::{Calendar, DAY};
 
 /// A request whose route has begun to read its body.
 struct Arriving(TcpStream, String);
@@ -118,4 +119,25 @@ fn the_repeat_of_an_issue_or_an_accept_needs_no_key_and_a_new_one_is_not_refused
         .done();
     requests("old", &holds[0]).iter().for_each(|reply| assert_eq!(reply.json(200)["repeat"], true));
     requests("new", &holds[1]).iter().for_each(|reply| reply.fails(503, "wrong_key"));
+}
+
+/// A known issue: a payee's index keeps no trace of what has come before its oldest line.
+#[test]
+#[should_panic(expected = "the payment is denied")]
+fn known_bug_a_payee_gets_noor_for_a_payment_from_before_its_index() {
+    let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let start = |calendar: &Calendar, member, dir| {
+        banks.start_by(|line| calendar.command(line), &calendar.net.folder, member, dir)
+    };
+    {
+        let [a, _b] = [(0, "a"), (1, "lost")].map(|(member, dir)| start(&calendar, member, dir));
+        expect(&send(&a, &pacs_009(A, B, &uetr(1)).replace("EUR", "XXX")), "<TxSts>ACSC<");
+    }
+    for days in [1, 1, 30, 10, 1] {
+        calendar.pass(days * DAY);
+        (0..10).for_each(|_| _ = calendar.run("transfer --from 8 --to 9 --amount 1").done());
+    }
+    let answer = send(&start(&calendar, 1, "new"), &pacs_028(&[&original(&uetr(1)), &agents(A, B)]));
+    assert!(!answer.contains("<Cd>NOOR<"), "the payment is denied");
 }
