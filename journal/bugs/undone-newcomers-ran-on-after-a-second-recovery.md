@@ -9,5 +9,5 @@ Nor did a checker believe a rollback whose base had changed the members, unless 
 
 **Fix.** Validators and checkpoints [keep the proof of such a rollback for good](../decisions/the-proof-of-a-rollback-is-kept-for-good.md), and show it to whoever the newest decision does not convince. A base's members are taken from its header.
 
-**Tests.** `undone_newcomers_halt_although_they_have_missed_a_second_recovery` and `undone_newcomers_halt_although_the_rollback_that_undid_them_is_given_up` run on processes, and check a client before the newcomers start.
+**Tests.** `undone_newcomers_halt_although_they_have_missed_a_second_recovery` and `undone_newcomers_halt_although_the_rollback_that_undid_them_is_given_up` run on processes, and check a client before the newcomers start. Both fail without the validators' part of the fix, and both without the client's.
 `undone_newcomers_believe_a_rollback_whose_base_has_changed_the_members` failed first, and `thieves_cannot_change_the_members_that_such_a_base_names` holds the other side. The tester's script passes.

@@ -2,7 +2,7 @@
 
 **Problem.** A rollback built on the highest seal, and so [revived blocks whose rivals had been final](../bugs/a-rollback-revived-a-block-that-was-never-final.md). Under load on long links, 42 of a tester's 50 kills left blocks that were only sealed.
 
-**Options for the base.** All were weighed by reading, and only the last was built.
+**Options for the base.** Only the last was built.
 
 | Option | Verdict |
 |---|---|
@@ -11,11 +11,13 @@
 | A certified block, a `raft` seal or any earlier decision | This was the plan. But a decision that one validator has sealed can itself lie on a lone seal, whose rival the others then certify. |
 | [Five rules](../../crates/procedures/recovery/src/findings/base.rs), each of which rules a certified rival out | Chosen. They add a quorum's seals in one round, which keeps the usual last block of backups that were taken at one moment. They take an earlier decision only on a final block, or if its sealers leave no quorum. |
 
+The first form of those rules trusted every `raft` seal. But a recovery without a rollback keeps only sealed entries, so it may have left that one out, and it retires no account number. Such a seal now counts only if no lost chain has a recovery.
+
 **Options for the sealers.** A validator refuses a decision that leaves out its seal, and the quorum may need that validator.
 
 | Option | Verdict |
 |---|---|
-| Waive that for every rollback on a certified block | This was the plan. But an approved rollback that was never needed could then be sent just when the next block is sealed everywhere, and undo a receipt from after its draft. `no_rollback_gives_up_a_seal_from_after_its_draft` plays that. |
+| Waive that for every rollback on a certified block | This was the plan. But an approved rollback that was never needed could then be sent just when the next block is sealed everywhere, and undo a receipt from after its draft. With this option planted, `no_rollback_gives_up_a_seal_from_after_its_draft` ends with two final blocks at one height. |
 | Waive seals from before the process started | A survivor that was never restarted would still refuse. |
 | Have a process take a new name with each seal | A late seal would void a decision without a rollback too. |
 | The decision names each seal that it gives up | Chosen. The name is a hash of the process and the seal, and is a further entry of `starts`. So no format changes, approvals sign it, and release 0.9.0 passes over it. |

@@ -25,5 +25,5 @@ Other keys that the base gives do not count, since nobody need have guarded keys
 **What is left.**
 
 - If every validator's file and every checkpoint from that `submit` are lost, no proof is left. The newcomers then hear exactly what founders who lie could show them, and need the new checkpoint.
-- A notice counts only from a peer whose present key the shown chain lists. So a superseded chain halts no validator once all the members that it dials have replaced their keys. Clients still go over.
+- A validator of release 0.9.0 takes a notice only from a peer whose present key the shown chain lists. So a superseded chain does not halt it once all the members that it dials have replaced their keys. This release takes a convincing proof from any peer that it has dialled.
 - A client of release 0.9.0 does not ask for earlier proofs. It is safe once the newcomers have halted.

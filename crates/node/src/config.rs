@@ -35,8 +35,8 @@ pub struct Config {
     /// The validator's key file. It is refused if other users can read it, except in mode 0440, in which Kubernetes
     /// mounts a secret for a pod's group.
     pub key: PathBuf,
-    /// The folder for the files `mark` and `epochs`, by which an old copy of `data` is recognised, and for `orders`.
-    /// Keep it with the key, and never restore those files from a backup.
+    /// The folder for the files `mark` and `epochs`, by which an old copy of `data` is recognised, and for `orders`
+    /// and `rollbacks`. Keep it with the key, and never restore those files from a backup.
     pub mark_folder: PathBuf,
     /// The folder for the log and the snapshots.
     pub data: PathBuf,

@@ -29,7 +29,7 @@ with Net(4, *FLAGS, port=7400, binary=os.path.join(os.environ["OLD"], "switchyar
     need(pay()["status"] == "ACSC", "no payment")
     lose(net)
     net.until(60, "not resumed", "currency", "resume", "EUR")
-    net.until(60, "not activated", "upgrade", "now", "--to", 5)
+    need(net.ask("status")["versions"]["active"] == 5, "the rollback has not activated version 5")
     a.accept_gaps(), b.accept_gaps()
     need(net.gained(9) == 0, "it was not undone")
     figure = f"the repeat got {said(pay())}, and the payee gained {net.gained(9)}"

@@ -65,13 +65,13 @@ impl Notices {
     pub async fn open(&self, greeting: &mut Greeting<'_>, peer: ValidatorId) -> Result<(), LinkError> {
         greeting.read::<Option<RecoveryId>>(size_of::<Option<RecoveryId>>()).await?;
         self.give(greeting, None).await?;
-        self.take(greeting, peer).await.map(drop)
+        self.take(greeting, peer, true).await.map(drop)
     }
 
     pub async fn answer(&self, greeting: &mut Greeting<'_>, peer: ValidatorId) -> Result<(), LinkError> {
         let ours = self.newest_recovery();
         greeting.write(&ours).await?;
-        let theirs = self.take(greeting, peer).await?;
+        let theirs = self.take(greeting, peer, false).await?;
         // A chain that merely lies behind may be all that the thief of a replaced key can show.
         let is_stray =
             |its: &Handoff| its.begins_era() && self.held.lock().iter().all(|own| own.header != its.header);
@@ -113,6 +113,7 @@ impl Notices {
         &self,
         greeting: &mut Greeting<'_>,
         from: ValidatorId,
+        is_dialled: bool,
     ) -> Result<Option<EpochChain>, LinkError> {
         let mut bytes_max = handoff_bytes_max(greeting.epochs.lock().current().committee());
         // A peer that has no other recovery hangs up.
@@ -136,7 +137,14 @@ impl Notices {
         let bytes_max =
             bytes_max * switchyard_types::KEYS_PER_MEMBER_MAX + switchyard_types::limits::SALVAGE_BYTES_MAX;
         let decision = greeting.read(bytes_max).await?;
-        check_key(&epochs, from, greeting.peer_key()).map_err(LinkError::Refused)?;
+        // The chain of an earlier rollback may be older than the key of the peer that shows it. Its proof holds all the same.
+        let convinces =
+            || is_dialled && greeting.epochs.lock().gives_way_to(&epochs, Option::as_ref(&decision));
+        if let Err(refusal) = check_key(&epochs, from, greeting.peer_key())
+            && !convinces()
+        {
+            return Err(LinkError::Refused(refusal));
+        }
         let proved = epochs.clone();
         if greeting.may_learn && epochs.newest_recovery().is_some() {
             leave_given_up_keys(&mut greeting.epochs.lock(), &epochs, Option::as_ref(&decision));

@@ -98,3 +98,58 @@ fn thieves_cannot_change_the_members_that_such_a_base_names() {
     let (checker, shown) = (grown.with_new_keys([1, 2]), approved_by(13, &grown, &decision));
     assert!(forgeries.iter().all(|its| !checker.epochs.gives_way_to(&its.epochs, Some(&shown))));
 }
+
+/// Nine newcomers that a rollback has undone, and the proof of it.
+fn undone_newcomers() -> (History, History, RollbackProof) {
+    let grown = (0..9).fold(founded(), |chain, _| chain.with_newcomer());
+    let (decision, recovered) = rollback_on(&founded(), &grown);
+    let proof = RollbackProof::new(&recovered.epochs, &approved_by(13, &grown, &decision)).unwrap();
+    (grown, recovered, proof)
+}
+
+#[test]
+fn the_proof_of_a_superseded_rollback_leads_undone_newcomers_to_the_canonical_chain() {
+    let (grown, first, proof) = undone_newcomers();
+    let second = founded().rollback_of(&first);
+    let canonical = founded().recovered(&second).epochs;
+    assert!(!grown.epochs.gives_way_to(&canonical, Some(&approved_by(4, &grown, &second))));
+    let proof = RollbackProof::decode(&proof.encode(), &canonical).unwrap();
+    assert!(proof.convinces(&grown.epochs) && proof.epochs.gives_way_to(&canonical, None));
+    assert!(!proof.convinces(&canonical));
+}
+
+#[test]
+fn no_damaged_proof_of_a_rollback_makes_its_reader_panic() {
+    let (grown, _, proof) = undone_newcomers();
+    let bytes = proof.encode();
+    for place in (0..bytes.len()).step_by(3) {
+        assert!(RollbackProof::decode(&bytes[..place], &grown.epochs).is_none());
+        let mut damaged = bytes.clone();
+        damaged[place] ^= 1 << (place % 8);
+        let read = RollbackProof::decode(&damaged, &grown.epochs);
+        assert!(read.is_none_or(|its| its.epochs.fingerprint() == proof.epochs.fingerprint()));
+    }
+}
+
+/// A known issue. Every copy of the approvals is lost, and founders who lie could show the same without them.
+#[test]
+#[should_panic(expected = "they need the new checkpoint")]
+fn known_bug_undone_newcomers_run_on_if_every_proof_of_their_rollback_is_lost() {
+    let (grown, recovered, _) = undone_newcomers();
+    assert!(grown.epochs.gives_way_to(&recovered.epochs, None), "they need the new checkpoint");
+}
+
+/// A known issue. Release 0.9.0 drafted such a rollback in version 4, and the members dropped it. One that they had carried out
+/// would look the same.
+#[test]
+#[should_panic(expected = "the old keys undo later payments")]
+fn known_bug_an_unused_rollback_of_version_4_moves_a_checker_of_that_version() {
+    let founded = History::in_version(FormatVersion::V4, 4, Byzantine).paid(1);
+    let mut unused = founded.rollback_of(&founded);
+    unused.undone.validator_keys = members(0..3);
+    let (checker, forged) = (founded.with_new_keys(0..3).epochs, founded.recovered(&unused).epochs);
+    assert!(
+        !checker.gives_way_to(&forged, Some(&approved_by(4, &founded, &unused))),
+        "the old keys undo later payments"
+    );
+}

@@ -227,7 +227,12 @@ fn sources_of_batches(context: &Fetching, node: &Node) -> Sources {
     // Liars may claim any position, so a few claims count only for a final proposal.
     let is_common = reached.len() > context.peers.committee().liars_max();
     let is_committed = node.is_final() || is_common;
-    let holders = reached.iter().filter(|_| is_committed).chain(node.backers.iter()).collect();
+    // One that votes no more may have lost its disk since it voted.
+    let still_holds = |backer: &ValidatorId| {
+        !node.is_final() || reached.is_empty() || context.peers.is_voter(context.now, *backer)
+    };
+    let holders =
+        reached.iter().filter(|_| is_committed).chain(node.backers.iter().filter(still_holds)).collect();
     // One that has only just started knows of no busy origin yet.
     let large = node.proposal.batches.iter().filter(|batch| batch.id.bytes as usize >= DISPERSED_BYTES_MIN);
     let senders = large.map(|batch| batch.source).chain([node.proposal.proposer]);

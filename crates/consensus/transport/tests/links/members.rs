@@ -116,3 +116,21 @@ fn a_validator_whose_chain_has_retired_every_standing_member_hears_of_the_recove
         "it never hears of the recovery"
     );
 }
+
+/// Validator 1 shows a chain that does not list its key, as if it had replaced that since.
+#[test]
+fn the_proof_of_a_recovery_counts_whatever_key_the_dialled_peer_has() {
+    let (network, (arrive, notices)) = (Network::new(4), mpsc::channel());
+    let (mut given_up, mut recovered) = (network.epochs(1), network.epochs(1));
+    network.end_epoch(&mut given_up, Round(0), 1, retire(3));
+    network.end_epoch(&mut recovered, Round(1 << 63), 1, |_| {});
+    let _nodes = [
+        start_noticing(Options { epochs: given_up, ..network.options(0) }, &arrive),
+        start_noticing(
+            Options { epochs: recovered, key_seed: key_seed(1, 7), ..network.options(1) },
+            &arrive,
+        ),
+    ];
+    let mut senders = std::iter::from_fn(|| notices.recv_timeout(PATIENCE).ok()).take(10);
+    assert!(senders.any(|notice| notice.from == ValidatorId(1)), "it never hears of the recovery");
+}

@@ -10,7 +10,8 @@
 //!    remembered handoff.
 //! 2. **A quorum says that it has sealed it in one round.** The honest ones among them and the liars could make its
 //!    certificate, so the protocol lets no rival have one.
-//! 3. **It was sealed under the crash model,** where only a committed entry is.
+//! 3. **It was sealed under the crash model,** where only a committed entry is. A recovery may leave such an entry out, so this
+//!    holds only if no lost chain has one that the kept chain has missed.
 //! 4. **It is the block of a decision on such a block.** It may have a rival, but it holds no entries.
 //! 5. **It is the block of a decision whose sealers leave no quorum.** They had sealed no rival, and vote no more. Liars among
 //!    them could have helped to certify one, but no other base could get a quorum's seals.
@@ -82,6 +83,7 @@ impl Findings {
             || self.is_certified(frontier.block)
             || sealers >= quorum
             || self.signers.model == FaultModel::Crash
+                && !self.lost.iter().any(|lost| self.epochs.has_missed_a_recovery_of(lost))
             || frontier.round.is_decided() && sealers > members - quorum
     }
 
@@ -112,12 +114,10 @@ impl Findings {
         others.filter_map(|its| Some(its.next_epoch?.generation?.mark()))
     }
 
-    /// Under the crash model a rollback keeps every seal.
     pub(super) fn give_up_seals(&self, rollback: &mut Decision) {
         for View { validator, engine, .. } in &self.views {
             let seal = &engine.frontier;
-            if self.signers.model == FaultModel::Byzantine
-                && engine.certified.is_some_and(|anchor| ![anchor, rollback.base].contains(seal))
+            if engine.certified.is_some_and(|anchor| ![anchor, rollback.base].contains(seal))
                 && !seal.round.is_decided()
             {
                 rollback.give_up_seal((*validator, engine.start), seal);

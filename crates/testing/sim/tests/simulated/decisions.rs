@@ -84,6 +84,26 @@ fn a_network_with_one_disk_left_goes_on_by_decision() {
     });
 }
 
+/// The certificates name the others as holders, and the only true one is the busy origin that a laggard would spare.
+#[test]
+fn empty_disks_copy_the_former_leaders_blocks_without_asking_each_other() {
+    run(Setup::new("pbft", 7), |cluster| {
+        let (everyone, leader) = (cluster.everyone(), cluster.leader().unwrap());
+        for _ in 0..100 {
+            let payment = cluster.payment(2000);
+            cluster.submit(leader, &payment);
+            cluster.expect("it settles", SOON, |cluster| cluster.has_committed(leader, &payment));
+        }
+        cluster.run_for(seconds(1));
+        let (emptied, height) = (cluster.others(&[leader]), cluster.status(leader).unwrap().height);
+        emptied.iter().for_each(|&machine| cluster.wipe_data(machine));
+        emptied.iter().for_each(|&machine| cluster.restart(machine));
+        cluster.expect("all copy it", seconds(10), |cluster| {
+            everyone.iter().all(|&machine| cluster.status(machine).is_some_and(|its| its.height == height))
+        });
+    });
+}
+
 /// Machine 0 alone hears the quorum of seals, and then loses its disk. Its client has a receipt.
 #[test]
 fn a_decision_keeps_a_block_whose_only_certificate_is_lost() {

@@ -135,3 +135,27 @@ fn a_draft_counts_on_no_sealer_of_release_0_9_0_to_give_its_seal_up() {
     };
     assert_eq!([0, 1, 2].map(is_sound), [true, true, false]);
 }
+
+/// The leader alone has sealed a committed entry. The others recover without it and with no rollback, which retires no number.
+#[test]
+fn a_rollback_revives_no_raft_seal_that_a_lost_recovery_has_left_out() {
+    let mut findings = stalled(4, FaultModel::Crash);
+    let sealed = child(&findings.certified);
+    seal(&mut findings, 0..1, &[&sealed]);
+    findings.lost = vec![chains::tests::answer(10, 1 << 63, 0).chain];
+    let (draft, EngineStatus { start, frontier, .. }) = (findings.draft(true, 0), &findings.views[0].engine);
+    assert_eq!(draft.base.height, Height(9));
+    assert!(draft.gives_up_seal((ValidatorId(0), *start), frontier));
+}
+
+/// A known issue. Validator 1 lies, and has helped validators 2 and 3 to certify a rival of block 10 before they lost their disks.
+/// It would answer the same if it were honest, and the decision had been certified.
+#[test]
+#[should_panic(expected = "the block is revived")]
+fn known_bug_a_liar_beside_a_half_sealed_decision_has_a_rollback_revive_its_base() {
+    let mut findings = stalled(4, FaultModel::Byzantine);
+    let sealed = child(&findings.certified);
+    let decided = decided_after(&findings, &sealed);
+    seal(&mut findings, 0..2, &[&decided, &sealed]);
+    assert_eq!(base_of(&findings), 9, "the block is revived");
+}
