@@ -65,13 +65,14 @@ impl Adapter {
         let mention = terms.original.as_deref().expect("it is a return");
         let (identity, original) = self.original_of(instruction, Some(mention)).await?;
         self.require_no_namesake(&Caller::of_all_accounts(), mention, &original, |_| true).await?;
-        match instruction.ids.uetr {
-            Some(_) => self.require_unreturned_by_tx_id(instruction).await?,
-            None => require!(
+        if instruction.ids.uetr.is_some() {
+            self.require_unreturned_by_tx_id(instruction).await?;
+        } else {
+            require!(
                 !self.awaits_message(&original)?,
                 Unknown,
                 "the original's message has yet to come, and a TxId alone may mean another payment. Send the return again"
-            ),
+            );
         }
         Ok((identity, accounts_of(&original)))
     }

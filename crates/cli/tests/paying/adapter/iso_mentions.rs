@@ -285,9 +285,9 @@ fn a_return_is_paid_once_although_the_inbox_has_lost_its_original_and_a_namesake
     let (id, both) = (element("TxId", "7"), element("TxId", "7") + &uetr(1));
     let [first, second] = returns_after_a_lost_inbox(false, [&id, &both]);
     expect(&first, "<TxSts>PDNG<");
-    expect(&second, SETTLED);
+    expect(&second, PAID);
     let [first, second] = returns_after_a_lost_inbox(true, [&id, &both]);
-    expect(&first, SETTLED);
+    expect(&first, PAID);
     expect(&second, &rejected("AM05"));
 }
 
@@ -297,8 +297,8 @@ fn a_return_is_paid_once_although_the_inbox_has_lost_its_original_and_a_namesake
 fn known_bug_a_return_that_is_repeated_without_its_uetr_counts_against_a_lost_namesake() {
     let (id, both) = (element("TxId", "7"), element("TxId", "7") + &uetr(1));
     let [first, second] = returns_after_a_lost_inbox(true, [&both, &id]);
-    expect(&first, SETTLED);
-    assert!(!second.contains(SETTLED), "it is paid twice");
+    expect(&first, PAID);
+    assert!(!second.contains(PAID), "it is paid twice");
 }
 
 #[test]
