@@ -27,7 +27,7 @@ We did not drop the estimate at once to the last sample, because peers that with
 
 **A stall at the end of a pilot.** A short search of seeded runs failed at `scripts/simulate.sh --seed 515 --validators 4`, as did a build from before these fixes. Validators 0, 1 and a liar seal the last block under `raft`, while 3 loses power.
 Only the liar forms the certificate. It then offers 0 and 1 a rival log in a far term, which they acknowledge. From then on the three honest validators agree on a rival last block, but only 3 will seal it.
-Nothing forks. The module `raft` and the rules for seals are those of release 0.8.0, whose simulator we did not run. A cure must keep a sealer of the last block from leaving its log, or bring the others back to it, and we had no time to prove one.
+Nothing forks. The module `raft` and the rules for seals are those of release 0.8.0, whose simulator we did not run. A cure must keep a sealer of the last block from leaving its log, or bring the others back to it, and we had no time to prove one. It was [mended later](../bugs/a-liar-withheld-a-pilots-last-certificate.md).
 
 ## Tried without a find
 

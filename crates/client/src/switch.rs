@@ -27,7 +27,7 @@ pub struct Support {
     pub lacking: ValidatorSet,
     /// The seals that the last block before the switch needs.
     pub needed: usize,
-    /// Those that a switch out of `raft` waits for, since they have missed a change of members.
+    /// Those that a switch out of `raft` waits for, since they have missed a change of members or keys.
     pub laggards: ValidatorSet,
 }
 

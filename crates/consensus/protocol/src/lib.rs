@@ -224,7 +224,8 @@ pub trait Host {
     fn sign(&mut self, statement: Statement) -> Option<Verified<Vote>>;
 
     /// Signs `statement` as [`Self::sign`] does, and sends it to every validator's tally, this one's too.
-    /// Its sequence must be its subject's. The core repeats it while nothing is certified.
+    /// Its sequence must be its subject's. The core repeats it while nothing is certified. In a crash epoch it
+    /// casts none for a rival of what this validator has sealed.
     fn vote(&mut self, statement: Statement);
 
     /// Seals an accepted proposal in `round`, once it is ready, executed and on disk. Seals match only if

@@ -17,7 +17,8 @@
 //!    entry which one of them has sealed.
 //!
 //! An entry is sealed only once it is committed, and always in round 0. Seals on an entry that was later
-//! overwritten could be topped up into a certificate by members that turn liar after a switch.
+//! overwritten could be topped up into a certificate by members that turn liar after a switch. The core
+//! casts no acknowledgement of a rival of what it has sealed, and finishes a switch by seals alone if such a liar takes the lead.
 //!
 //! # Safety
 //!

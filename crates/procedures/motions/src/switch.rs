@@ -95,7 +95,7 @@ pub fn describe_support(
         listed("not voting", absent),
         listed("their release lacks it", lacking.iter()),
         listed(
-            "not known to have seen a change of members, so they must first catch up or be retired",
+            "not known to have seen a change of members or keys, so they must first catch up or be replaced",
             laggards.iter()
         ),
     )

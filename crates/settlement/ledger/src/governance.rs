@@ -307,6 +307,11 @@ impl Governance {
         self.epoch.first_leader = committee.in_turn(committee.place_of(proposal.proposer) as u64);
         self.epoch.rejoined.clear();
         self.epoch_began = last_block.time;
+        // A motion was weighed for a Byzantine epoch, and one that outlasted it would change the members under `raft`.
+        let is_late = proposal.round.is_decided() || ended.model == FaultModel::Crash;
+        if ended.version >= FormatVersion::V6 && self.epoch.model == FaultModel::Crash && is_late {
+            self.membership_waiting = None;
+        }
         let change = self.change_members(proposal, last_block.time);
         for (validator, seat) in (0..).map(ValidatorId).zip(&mut self.seats) {
             let nonce = seat.rejoin.grant(last_block.time);

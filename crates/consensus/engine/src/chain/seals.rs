@@ -1,9 +1,9 @@
 //! What this validator has sealed beyond the anchor, and what it may seal next.
 
-use switchyard_types::{FaultModel, Height, ProposalId, Round, SEAL, Slot, Statement};
+use switchyard_types::{FaultModel, FormatVersion, Height, ProposalId, Round, SEAL, Slot, Statement};
 
 use super::Chain;
-use super::tree::Tree;
+use super::tree::{Node, Tree};
 use crate::Map;
 
 /// The newest sealed proposal of each uncertified fork, with its newest block. A checkpoint holds it.
@@ -48,22 +48,40 @@ impl Chain {
         due
     }
 
-    /// The due seal of `subject`, which is then no longer wanted.
-    ///
-    /// In a crash epoch a validator never seals a rival of what it has sealed. No honest leader asks for
+    /// In a crash epoch a validator neither seals nor votes for a rival of what it has sealed. No honest leader asks for
     /// that, but members may turn liar once the network has left the epoch, and mislead those still in it.
-    /// So many seal the epoch's last block that the rest and the liars are no majority. A decision has been
-    /// judged against the earlier seals already.
-    pub fn take_due_seal(&mut self, subject: ProposalId) -> Option<Statement> {
-        let seal = self.due_seal(subject)?;
-        self.seals.wanted.remove(&subject);
+    /// So many seal the epoch's last block that the rest and the liars are no majority. They can then certify no rival, and
+    /// commit none that would bar a laggard from sealing that block.
+    pub fn is_barred(&self, subject: ProposalId) -> bool {
         let is_rival = |&(sealed, _): &(ProposalId, Height)| {
             !self.tree.descends(subject, sealed) && !self.tree.descends(sealed, subject)
         };
-        let is_barred = self.epochs.current().config.model == FaultModel::Crash
-            && !seal.slot.round.is_decided()
-            && self.seals.sealed.iter().any(is_rival);
-        (!is_barred).then_some(seal)
+        self.epochs.current().config.model == FaultModel::Crash && self.seals.sealed.iter().any(is_rival)
+    }
+
+    /// Moves the due seal of a proposal beyond a crash epoch's last block to the one that made that block, and returns its subject.
+    /// All seals of that block then match, however liars extend it, and each stays its signer's highest, which a restart can repeat.
+    /// Release 0.9 seals whichever proposal it sees committed, and would wait for matching seals in vain.
+    pub fn move_seal_to_exit(&mut self, subject: ProposalId) -> ProposalId {
+        let is_moved = |seal: &Statement| {
+            self.is_exit(seal.claim)
+                && !seal.slot.round.is_decided()
+                && self.epochs.current().version >= FormatVersion::V6
+        };
+        let Some(seal) = self.due_seal(subject).filter(is_moved) else { return subject };
+        let has_its_claim = |node: &&Node| node.executed.as_ref().is_some_and(|its| its.claim == seal.claim);
+        let exit = self.tree.ancestry(subject).take_while(has_its_claim).last();
+        let exit = exit.map_or(subject, |node| node.proposal.id());
+        self.seals.wanted.remove(&subject);
+        self.want_seal(exit, seal.slot.round);
+        exit
+    }
+
+    /// The due seal of `subject`, which is then no longer wanted. A decision has been judged against the earlier seals already.
+    pub fn take_due_seal(&mut self, subject: ProposalId) -> Option<Statement> {
+        let seal = self.due_seal(subject)?;
+        self.seals.wanted.remove(&subject);
+        (seal.slot.round.is_decided() || !self.is_barred(subject)).then_some(seal)
     }
 
     /// Takes in that `subject`, which is executed, has been sealed.

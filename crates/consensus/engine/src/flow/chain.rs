@@ -176,6 +176,7 @@ impl Core {
     }
 
     pub(super) fn seal_if_executed(&mut self, subject: ProposalId) {
+        let subject = self.chain.move_seal_to_exit(subject);
         if self.chain.due_seal(subject).is_some_and(|seal| self.holds_back(&seal)) {
             return;
         }

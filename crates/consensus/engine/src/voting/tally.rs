@@ -162,6 +162,18 @@ impl Tally {
         open.flat_map(|votes| &votes.candidates).filter_map(short).collect()
     }
 
+    /// The unchecked statements in open slots that more than `count` signers have sent, and `missing` has not.
+    pub fn sent_by_more_than(
+        &self,
+        count: usize,
+        missing: ValidatorId,
+    ) -> impl Iterator<Item = (Statement, ValidatorSet)> {
+        let open = self.slots.values().filter(move |votes| !votes.decided && !votes.voters.contains(missing));
+        open.flat_map(|votes| &votes.candidates)
+            .filter(move |candidate| candidate.signatures.len() > count)
+            .map(|its| (its.statement, its.signatures.iter().map(|(signer, _)| *signer).collect()))
+    }
+
     pub fn is_decided(&self, slot: Slot) -> bool {
         self.slots.get(&(slot.sequence, slot)).is_some_and(|votes| votes.decided)
     }

@@ -197,6 +197,23 @@ fn from_version_5_on_a_pilot_hands_a_seat_over_but_neither_admits_nor_retires() 
 }
 
 #[test]
+fn from_version_6_on_a_recovery_that_enters_raft_drops_a_waiting_change_of_members() {
+    for (version, left) in [(5, &[0, 1, 2][..]), (6, &[0, 1, 2, 3])] {
+        let mut chain = Chain::of(Genesis { version, ..genesis(4) });
+        let height = chain.ledger.certified().height.0 + 4;
+        let motion = chain.motion(Motion { number: 0, switch: switch("raft", height), cancel: false }, 3);
+        assert_eq!(chain.outcome(&motion), Settled);
+        assert_eq!(submit(&mut chain, |chain| retire(chain, 3, Some(0))), Settled);
+        let entered = chain.execute_rollback(0).execution.headers[0].next_epoch.clone().unwrap();
+        chain.commit(1);
+        assert_eq!((entered.model, members(&entered).len()), (FaultModel::Crash, 4));
+        let change = OperatorChange { number: 3, member: ValidatorId(0), key: key(9) };
+        assert_eq!(chain.obey(0, MemberOrder::ChangeOperator(chain.approved(change, 3))), Settled);
+        assert_eq!(members(&end_epoch(&mut chain)), left);
+    }
+}
+
+#[test]
 fn the_accounts_of_a_suspended_leaver_wait_until_their_keeper_resumes_anew() {
     for successor in [Some(0), None] {
         let mut chain = Chain::new(4);

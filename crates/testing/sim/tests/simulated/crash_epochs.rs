@@ -8,14 +8,14 @@ use switchyard_engine::wire::{BatchNumber, Heartbeat, Message, Report};
 
 use crate::fixture::*;
 
-const PILOT: EpochNumber = EpochNumber(1);
+pub const PILOT: EpochNumber = EpochNumber(1);
 
-fn acknowledgement(proposal: &Proposal) -> Statement {
+pub fn acknowledgement(proposal: &Proposal) -> Statement {
     let slot = Slot { kind: 1, round: proposal.round, sequence: proposal.sequence };
     Statement { slot, subject: proposal.id(), claim: Claim::None }
 }
 
-fn entry(after: Statement, proposer: MachineId, time: Timestamp, batch: &Batch) -> Proposal {
+pub fn entry(after: Statement, proposer: MachineId, time: Timestamp, batch: &Batch) -> Proposal {
     Proposal::new(ProposalContent {
         parent: after.subject,
         sequence: after.slot.sequence.next(),
@@ -89,13 +89,17 @@ fn liars_offer_laggards_a_rival(validators: usize, sealer_restarts: bool) {
             .take(20)
             .collect();
     let rival = fork.last().unwrap();
+    // A sealer of release 0.9 acknowledges the rival, so safety must not rest on its refusal to.
+    let (statement, backers) = (acknowledgement(rival), liars.iter().chain(laggards));
+    let signatures =
+        backers.map(|&its| (id(its), cluster.pen(its).sign(PILOT, statement).signature)).collect();
+    let Message::Note { epoch, mut note, mark } = offer(PILOT, rival) else { unreachable!() };
+    note.quorums.push(Quorum { statement, signatures });
+    let committed = Message::Note { epoch, note, mark };
     for &laggard in laggards {
         cluster.inject(0, id(laggard), &Message::Batch(batch.clone(), BatchNumber::default()));
         fork.iter().for_each(|entry| cluster.inject(0, id(laggard), &offer(PILOT, entry)));
-        for &liar in liars {
-            let ack = vote(&mut cluster, liar, PILOT, acknowledgement(rival));
-            cluster.inject(liar, id(laggard), &ack);
-        }
+        cluster.inject(0, id(laggard), &committed);
     }
     let mut seals = BTreeMap::new();
     cluster.run_until(seconds(1), |cluster| {

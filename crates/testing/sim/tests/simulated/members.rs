@@ -172,43 +172,6 @@ fn cut_off_members_of_a_pilot_cannot_be_retired_so_it_does_not_end_without_them(
     });
 }
 
-/// No design can prevent this, so a replaced machine must stay off. Members 3 and 4 are cut off, and member 4 gets a new key and
-/// a new machine. Its old machine has heard of nothing, and is a majority with member 3 and one liar's old disk.
-#[test]
-#[should_panic(expected = "two proposals are final")]
-fn limit_a_replaced_machine_that_runs_on_continues_a_pilot_with_a_later_liar() {
-    run(Setup::new("raft", 5), |cluster| {
-        cluster.witness.presumes_liars = false;
-        let cut = cluster.isolate(&[3]);
-        let (old_key, payment) = (cluster.machines[4].key.clone(), cluster.payment(1));
-        let (liars_disk, old_machine) = (cluster.back_up(0), cluster.back_up(4));
-        cluster.kill(4);
-        let key = SecretKey::from_seed(&[4; 32]);
-        let order = cluster.order(4, MemberOrder::rekey_validator(&cluster.genesis.id(), id(4), &key));
-        cluster.submit(0, &order);
-        cluster.expect("the key is listed", SOON, |cluster| cluster.epoch().keys[4] == key.public_key());
-        cluster.machines[4].key = key;
-        cluster.restart(4);
-        cluster.expect_voting(&[0, 1, 2, 4], SOON);
-        switch(cluster, "pbft", &[0, 1, 2, 4]);
-
-        // The old machine takes the new one's place in the simulation.
-        cluster.impose(Rule::between(&[0, 3, 4], &[1, 2], Effect::Disconnect));
-        cluster.corrupt(0, liars::truthful());
-        cluster.restore_all(0, &liars_disk);
-        cluster.restore_all(4, &old_machine);
-        cluster.machines[4].key = old_key;
-        cluster.lift(cut);
-        for machine in [0, 4] {
-            cluster.machines[machine].vouched = true;
-            cluster.restart(machine);
-        }
-        cluster.run_for(SOON);
-        cluster.submit(3, &payment);
-        cluster.run_for(SOON);
-    });
-}
-
 /// A known issue. Six of seven are an exit quorum, but the seventh may still believe a majority of the five founders.
 #[test]
 #[should_panic(expected = "one validator that is down blocks the switch")]

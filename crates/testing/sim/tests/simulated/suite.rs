@@ -91,10 +91,9 @@ fn one_seed_gives_one_trace() {
     assert_ne!(trace_of(Plan::new(0, None)), trace_of(Plan::new(12, None)));
 }
 
-/// A liar alone gets the pilot's last certificate, and leads its two other sealers onto a rival log, whose end they will not seal.
+/// A liar alone gets the pilot's last certificate, and offers its two other sealers a rival log.
 #[test]
-#[should_panic(expected = "catch up and vote")]
-fn known_bug_a_liar_that_alone_holds_a_pilots_last_certificate_can_stall_the_switch() {
+fn the_seed_in_which_a_liar_alone_holds_a_pilots_last_certificate_passes() {
     let plan = Plan::new(515, Some(4));
     suite::run(&Plan { setup: plan.setup.clone().pinned(), ..plan }, None);
 }
