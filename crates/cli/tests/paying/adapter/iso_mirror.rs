@@ -95,7 +95,9 @@ fn await_words(standby: &Http, words: &str) {
 /// The new fence ends a payment that is on its way, after which the first adapter doubts its account's key.
 #[test]
 fn an_adapter_that_is_deposed_while_it_pays_copies_its_successors_messages() {
-    let (net, banks) = (start_net(), Banks::new());
+    let (net, mut banks) = (start_net(), Banks::new());
+    // A second account would still lead to the bank's address.
+    banks.directory = banks.entry(A, 0) + &banks.entry_with(B, 1);
     let folder = &net.folder;
     let (a, [first, second]) =
         (banks.start(folder, 0, "a"), ["1", "2"].map(|dir| stand_by(&banks, folder, 1, dir)));
