@@ -43,6 +43,7 @@ The decisions that still hold come first in each group.
 - [Calming the view changes](decisions/calming-the-view-changes.md)
 - [Crossing a change of members](decisions/crossing-a-change-of-members.md)
 - [Every protocol orders one hash chain of proposals](decisions/one-chain-of-proposals.md)
+- [Finishing a pilot by seals alone](decisions/finishing-a-pilot-by-seals.md)
 - [Heavy loads and narrow lines](decisions/heavy-loads.md)
 - [Heirs, doomed panels and gathered batches](decisions/heirs-and-gathered-batches.md)
 - [HotStuff's bench travels in the proposals](decisions/hotstuff-leaders.md)
@@ -70,6 +71,7 @@ The decisions that still hold come first in each group.
 - [Version 5 changes no members under `raft`](decisions/no-changes-of-members-under-raft.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
+- [What the end of a pilot waits for](decisions/what-the-end-of-a-pilot-waits-for.md)
 
 **Bugs**
 
@@ -78,6 +80,7 @@ The decisions that still hold come first in each group.
 - [A far holder cost the leader its place](bugs/a-far-holder-cost-the-leader-its-place.md)
 - [A genesis that was drafted on a fast clock made every payment expire](bugs/a-genesis-from-a-fast-clock.md)
 - [A liar could claim endless strain for the network](bugs/a-liar-claimed-endless-strain.md)
+- [A liar withheld a pilot's last certificate, and stalled everybody](bugs/a-liar-withheld-a-pilots-last-certificate.md)
 - [A lone survivor after a pilot](bugs/a-lone-survivor-after-a-pilot.md)
 - [A lying leader held block time back](bugs/a-leader-that-held-time-back.md)
 - [A lying leader kept one validator's clients out](bugs/a-leader-that-outran-a-voter.md)
@@ -88,10 +91,12 @@ The decisions that still hold come first in each group.
 - [A plot that honest validators escaped](bugs/a-plot-that-honest-validators-escaped.md)
 - [A prepared proposal from the future stalled the chain](bugs/a-prepared-proposal-from-the-future.md)
 - [A recovery across a switch to `raft`](bugs/a-recovery-across-a-switch-to-raft.md)
+- [A replaced machine forked a pilot](bugs/a-replaced-machine-forked-a-pilot.md)
 - [A stream overtaken behind a slow holder](bugs/a-stream-overtaken-behind-a-slow-holder.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
 - [A stream overtaken on a narrow line](bugs/a-stream-overtaken-on-a-narrow-line.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
 - [A verdict that no survey could revise](bugs/a-verdict-that-no-survey-could-revise.md)
 - [A withdrawal reordered a stream](bugs/a-withdrawal-reordered-a-stream.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A woken validator said that it was ready](bugs/a-woken-validator-said-ready.md)
 - [An heir that was deposed before it could make way](bugs/an-heir-deposed-before-it-could-make-way.md)
 - [An outage lengthened the locked chain](bugs/an-outage-lengthened-the-locked-chain.md)
 - [Liars that chose the leader](bugs/liars-that-chose-the-leader.md)
@@ -192,7 +197,9 @@ The decisions that still hold come first in each group.
 - [A wide line was treated as narrow for seconds](bugs/a-wide-line-that-stayed-narrow.md)
 - [An overload left submissions unanswered](bugs/an-overload-left-offers-unanswered.md)
 - [An overload sent submissions too late for an answer](bugs/submissions-sent-too-late-for-an-answer.md)
+- [Another member's backlog of holds stopped payments](bugs/anothers-backlog-of-holds-stopped-payments.md)
 - [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md)
+- [Repeated adoptions stalled everybody](bugs/repeated-adoptions-stalled-all.md)
 - [Silent connections kept links down after an outage](bugs/a-crowd-at-the-peer-port.md)
 - [The window on a full line shrank for good](bugs/a-window-that-shrank-for-good.md)
 - [Three tests that failed now and then](bugs/three-tests-that-failed-now-and-then.md)
@@ -209,7 +216,7 @@ The decisions that still hold come first in each group.
 
 **Superseded decisions**
 
-- [One window, and junk](decisions/one-window.md). *Superseded in part by [Credit, and a window that stays](decisions/credit-and-a-window-that-stays.md).*
+- [One window, and junk](decisions/one-window.md). *Superseded in part by [A returning key shut honest validators out](bugs/a-returning-key-shut-honest-validators-out.md): junk is no longer rationed.*
 
 ## Relays and links
 
@@ -255,6 +262,7 @@ The decisions that still hold come first in each group.
 
 - [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
 - [An open hold keeps its labels](decisions/an-open-hold-keeps-its-labels.md)
+- [Containing panics in reads](decisions/containing-panics-in-reads.md)
 - [Every deal's end is kept](decisions/every-deals-end-is-kept.md)
 - [Holds wait for half of the clocks](decisions/holds-wait-for-half-of-the-clocks.md)
 - [Judging each row of a file alone](decisions/judging-each-row-alone.md)
@@ -279,12 +287,17 @@ The decisions that still hold come first in each group.
 - [A party that was out of names could neither join nor cancel a deal](bugs/a-party-out-of-names-could-not-cancel.md)
 - [A payer forged a letter's currency](bugs/a-payer-forged-a-letter-s-currency.md)
 - [A return in another currency than its original was paid](bugs/a-return-in-another-currency-was-paid.md)
+- [A submission was ordered for a whole minute](bugs/a-submission-was-ordered-for-a-whole-minute.md)
 - [After a loss, a cancelled deal settled beside the one that replaced it](bugs/a-cancelled-deal-was-joined-after-a-loss.md)
+- [An enrolment revived a former account](bugs/an-enrolment-revived-a-former-account.md)
 - [An issue that was run again under a new issuer issued twice](bugs/a-new-issuer-issued-again.md)
 - [Another currency's pause stopped a file](bugs/another-currencys-pause-stopped-a-file.md)
 - [Commands counted deadlines from the caller's wrong clock](bugs/deadlines-by-the-callers-clock.md)
 - [Deadlines were judged by the wrong time](bugs/deadlines-were-judged-by-the-wrong-time.md)
+- [Deals among institutions took gigabytes](bugs/deals-among-institutions-took-gigabytes.md)
 - [One key could take all its member's room for holds](bugs/one-key-took-its-members-holds.md)
+- [Refused deals blocked an adapter's feed](bugs/refused-deals-blocked-an-adapters-feed.md)
+- [Repeated re-keys stalled everybody](bugs/repeated-rekeys-stalled-all.md)
 - [The drafter of a genesis could put its own key on another member's accounts](bugs/the-drafter-could-swap-keys.md)
 - [The guide's payee stopped for good at one old hold](bugs/the-guides-payee-stopped-at-an-old-hold.md)
 - [Two forks were executed by turns](bugs/two-forks-executed-by-turns.md)
@@ -352,6 +365,7 @@ The decisions that still hold come first in each group.
 - [A new disk had old blocks and no old state](bugs/no-state-before-a-new-disks-blocks.md)
 - [A new disk that had copied a given-up chain needed its operator](bugs/a-copy-of-a-given-up-chain.md)
 - [A readmission under wrong clocks stalled the next restart](bugs/a-readmission-under-slow-clocks.md)
+- [A rejection was reported from a full disk](bugs/a-rejection-was-reported-from-a-full-disk.md)
 - [A replayed certificate halted a newcomer](bugs/a-replayed-certificate-halted-a-newcomer.md)
 - [A restart forgot the room of busy origins](bugs/leases-were-lost-at-a-restart.md)
 - [A restart in one spell of fast clocks let the next move block time](bugs/a-second-spell-of-fast-clocks.md)
@@ -400,7 +414,6 @@ The decisions that still hold come first in each group.
 - [A check of the clocks' rules and of catching up](checks/clocks-and-catching-up.md)
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Deltas, the dispatcher and rival chains](checks/deltas-the-dispatcher-and-rival-chains.md)
-- [Freezing version 5 and wire version 9](checks/freezing-version-5.md)
 - [The fourteenth check](checks/the-fourteenth-check.md)
 - [Trying the new snapshots, downloads and log](checks/trying-snapshots-and-downloads.md)
 - [Trying version 4 and the fixes beside it](checks/trying-version-4.md)
@@ -412,6 +425,7 @@ The decisions that still hold come first in each group.
 - [A loss keeps every new key, and retired keys prove no recovery](decisions/retired-keys-prove-no-recovery.md)
 - [A loss lists the blocks that were only sealed](decisions/a-loss-lists-its-sealed-blocks.md)
 - [A loss suspends every member's accounts](decisions/suspension-after-a-loss.md)
+- [A rollback builds only on final blocks](decisions/a-rollback-builds-only-on-final-blocks.md)
 - [An archive that nobody has reached since a loss](decisions/an-archive-that-nobody-has-reached.md)
 - [Attestations name their era](decisions/attestations-name-their-era.md)
 - [CUBIC on clean links, BBR on lossy ones](decisions/congestion-control.md)
@@ -424,6 +438,7 @@ The decisions that still hold come first in each group.
 - [Receipts that do not grow with epochs](decisions/eras.md)
 - [Recoveries without dates](decisions/recoveries-without-dates.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
+- [The proof of a rollback is kept for good](decisions/the-proof-of-a-rollback-is-kept-for-good.md)
 - [What a quorum of old keys can do](decisions/what-a-quorum-of-old-keys-can-do.md)
 - [Why changes and recoveries are safe together](decisions/why-changes-and-recoveries-are-safe-together.md)
 
@@ -460,6 +475,7 @@ The decisions that still hold come first in each group.
 - [A liar that hides its seal in a recovery](bugs/a-hidden-seal-in-a-recovery.md)
 - [A liar's rival displaced a block that honest validators had sealed](bugs/a-liars-rival-displaced-a-sealed-block.md)
 - [A lone liar with replaced keys forked a laggard that had a checkpoint](bugs/a-lone-liar-bore-out-its-own-forgery.md)
+- [A long look outlasted a recovery](bugs/a-long-look-outlasted-a-recovery.md)
 - [A loss back to before version 3 reused a member's number, and undid an activation](bugs/a-loss-back-to-before-version-3.md)
 - [A loss brought back replaced keys, withdrawn certificates and leavers, and undid freezes](bugs/a-loss-gave-authority-back.md)
 - [A loss did not keep a member's return to an earlier key](bugs/a-return-to-an-earlier-key-was-not-kept.md)
@@ -481,10 +497,16 @@ The decisions that still hold come first in each group.
 - [A newer checkpoint lets no decision pass after an interrupted loss](bugs/a-checkpoint-blocked-an-interrupted-loss.md)
 - [A passing error could erase `epochs` or `withdrawn.json`](bugs/passing-errors-erased-what-outlasts-the-data.md)
 - [A paused survivor vouched for its chain](bugs/a-paused-survivor-vouched-for-its-chain.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A power cut lost a reported rejection](bugs/a-power-cut-lost-a-reported-rejection.md)
 - [A quorum of old machines overruled the newest checkpoint](bugs/old-machines-overruled-a-checkpoint.md)
 - [A recovery dropped the fill of a gap](bugs/a-recovery-dropped-the-fill-of-a-gap.md)
 - [A recovery passed over a survivor that heard no peer](bugs/a-recovery-passed-over-a-cut-off-survivor.md)
+- [A rejected issue settled after a rollback](bugs/a-rejected-issue-settled-after-a-rollback.md)
 - [A rejected key paid after a loss](bugs/a-rejected-key-paid-after-a-loss.md)
+- [A restart during a rollback that keeps its key](bugs/a-restart-during-a-rollback-that-keeps-its-key.md)
+- [A rollback in version 4 gave authority back](bugs/a-rollback-in-version-4-gave-authority-back.md)
+- [A rollback revived a block that was never final](bugs/a-rollback-revived-a-block-that-was-never-final.md)
+- [A rollback without its list of blocks was approved](bugs/a-rollback-without-its-list-was-approved.md)
 - [A second drafter could not build on a half-sealed loss](bugs/a-second-drafter-left-out-a-half-sealed-loss.md)
 - [A second loss dropped what the first had kept](bugs/a-second-loss-dropped-what-the-first-had-kept.md)
 - [A second loss hid the first from an older checkpoint](bugs/a-second-loss-hid-the-first-from-a-checkpoint.md)
@@ -522,12 +544,14 @@ The decisions that still hold come first in each group.
 - [Backups that are older than the keys](bugs/backups-older-than-the-keys.md)
 - [Blocks below a recovery were taken to be kept](bugs/a-recovery-on-a-sealed-rival.md)
 - [Clocks vouched for undone payments](bugs/clocks-vouched-for-undone-payments.md). *Superseded in part by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [Copying the former leader's backup crawled](bugs/copying-the-former-leaders-backup-crawled.md)
 - [Four bugs of long service](bugs/four-bugs-of-long-service.md)
 - [Liars kept the room for long carried answers](bugs/liars-kept-the-room-for-long-answers.md)
 - [Links kept the keys of a chain that was given up](bugs/links-kept-the-keys-of-a-given-up-chain.md)
 - [New letters passed for read ones after a loss](bugs/new-letters-passed-for-read-ones.md)
 - [Old blocks cannot be read in a stall of new machines](bugs/no-old-reads-in-a-stall-of-new-machines.md)
 - [One slow clock dated a decision](bugs/one-slow-clock-dates-a-decision.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [Only one database knew of an undone rejection](bugs/only-one-database-knew-of-an-undone-rejection.md)
 - [Posts could crowd freezes and new keys out of a decision](bugs/posts-crowded-freezes-out-of-a-decision.md)
 - [Reads of past heights lacked the freezes and keys that a loss had kept](bugs/past-reads-lacked-kept-orders.md)
 - [Refused lines were paid twice when a recovery undid their job](bugs/refused-lines-that-outlived-their-job.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
@@ -538,11 +562,13 @@ The decisions that still hold come first in each group.
 - [The first undone block's letters stayed](bugs/the-first-undone-block-s-letters-stayed.md)
 - [The highest account was given out again](bugs/the-highest-account-was-given-out-again.md)
 - [The old binary erased new blocks](bugs/the-old-binary-erased-new-blocks.md)
+- [Unapproved decisions stopped all payments](bugs/unapproved-decisions-stopped-all-payments.md)
 - [Under `raft`, the witnesses could all have missed a recovery](bugs/too-few-witnesses-under-raft.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [Under a checkpoint from a given-up chain, payments got no receipts](bugs/a-checkpoint-from-a-given-up-chain.md)
 - [Undone blocks were shown on one liar's word](bugs/undone-blocks-shown-by-one-liar.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [Undone newcomers never halted](bugs/undone-newcomers-never-halted.md)
 - [Undone newcomers never heard of the recovery](bugs/nobody-dialled-the-leavers.md)
+- [Undone newcomers ran on after a second recovery](bugs/undone-newcomers-ran-on-after-a-second-recovery.md)
 - [Unfinished requests take twice their room](bugs/unfinished-requests-take-twice-their-room.md)
 - [Validators refused every decision after two interrupted losses](bugs/no-decision-after-two-interrupted-losses.md)
 - [What is left of recoveries](bugs/what-is-left-of-recoveries.md)
@@ -576,6 +602,7 @@ The decisions that still hold come first in each group.
 - [Institutions on the chain](decisions/institutions-on-the-chain.md)
 - [Keys in devices, and the access log](decisions/keys-in-devices.md)
 - [Private reads for institutions](decisions/private-reads-for-institutions.md)
+- [Sharing the gateway's places and time](decisions/sharing-the-gateway.md)
 - [The overseer and its restrictions](decisions/the-overseer-and-its-restrictions.md)
 
 **Bugs**
@@ -590,11 +617,13 @@ The decisions that still hold come first in each group.
 - [A newcomer could not be set up in a stall](bugs/a-newcomer-could-not-join-in-a-stall.md)
 - [A PIN that had been changed was offered again and again](bugs/a-changed-pin-was-offered-again.md)
 - [A refused `init` had already replaced a validator's TLS key and its lists](bugs/a-refused-init-replaced-tls-files.md)
+- [A rollback lifted a removed overseer's restrictions](bugs/a-rollback-lifted-a-removed-overseers-restrictions.md)
 - [A wrong PIN was offered again and again](bugs/a-wrong-pin-was-offered-again.md)
 - [An adapter bundled more than its device could sign](bugs/an-adapter-bundled-more-than-its-device-signs.md)
 - [An output file replaced a device's key file](bugs/an-output-replaced-a-device-s-key-file.md)
 - [Leavers paid and gave orders before they had retired again](bugs/leavers-acted-after-a-loss.md)
 - [One bad setting stopped every change to the TLS files](bugs/one-bad-setting-stopped-revocations.md)
+- [One institution took all connections](bugs/one-institution-took-all-connections.md)
 - [With a slow device, `submit` signed a long file again and again](bugs/a-slow-device-signed-a-file-for-ever.md)
 
 **Checks**
@@ -611,6 +640,7 @@ The decisions that still hold come first in each group.
 - [A feed for one account](decisions/a-feed-for-one-account.md)
 - [A feed needs no lease](decisions/a-feed-needs-no-lease.md)
 - [A light busy member](decisions/a-light-busy-member.md)
+- [A sender answers for its notices](decisions/a-sender-answers-for-its-notices.md)
 - [A short genesis](decisions/a-short-genesis.md)
 - [Clients' connections inside the buffer cap](decisions/client-memory.md)
 - [Four limits that stay](decisions/four-limits-that-stay.md)
@@ -641,10 +671,12 @@ The decisions that still hold come first in each group.
 - [A feed of one account stayed with a dripping liar](bugs/a-feed-of-one-account-stayed-with-a-dripping-liar.md)
 - [A feed with nothing to read hid a loss](bugs/an-empty-feed-hid-a-loss.md)
 - [A further client was sent to loopback for its own member's validator](bugs/a-further-client-sent-to-loopback.md)
+- [A gap locked the feed that had to be read first](bugs/a-gap-locked-the-feed-that-had-to-be-read-first.md)
 - [A late validator refused a client that had been posted again](bugs/a-late-validator-missed-a-new-post.md)
 - [A liar and a cut-off validator were enough witnesses](bugs/a-liar-and-a-cut-off-validator-as-witnesses.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A liar that trickled or flooded held a client](bugs/a-liar-that-trickled-or-flooded.md)
 - [A list of accounts without proofs believed anybody](bugs/a-list-of-accounts-believed-anybody.md)
+- [A list paid, and said that nothing was sent](bugs/a-list-paid-and-said-that-nothing-was-sent.md)
 - [A long message looked like a slow validator](bugs/a-long-message-looked-like-a-slow-validator.md)
 - [A long receipt times out on a very slow line](bugs/a-long-receipt-times-out-on-a-very-slow-line.md)
 - [A member's feed lacked its accounts' notices](bugs/a-members-feed-lacked-its-accounts-notices.md)
@@ -671,12 +703,14 @@ The decisions that still hold come first in each group.
 - [An outage blamed the client's line](bugs/an-outage-blamed-the-clients-line.md)
 - [An undone retirement shut the member's clients out](bugs/an-undone-retirement-shut-clients-out.md)
 - [An unnamed payment that was first tried under a fast clock hung for as long](bugs/a-signing-from-a-fast-clock-was-stored.md)
+- [Feeds kept the room of their largest block](bugs/feeds-kept-the-room-of-their-largest-block.md)
 - [Followers stayed with a liar](bugs/followers-that-stayed-with-a-liar.md)
 - [Junk passed for a slow line](bugs/junk-passed-for-a-slow-line.md)
 - [One client's calls held gigabytes that the cap did not count](bugs/calls-that-were-not-counted.md)
 - [One connection took every follower's place](bugs/one-connection-took-every-followers-place.md)
 - [One liar used up the whole timeout](bugs/one-liar-used-up-the-timeout.md)
 - [One member's mistyped address spoiled other members' new folders](bugs/a-posted-typo-spoiled-new-folders.md)
+- [One read stopped every validator](bugs/one-read-stopped-every-validator.md)
 - [Python and another cut of an old list](bugs/python-and-another-cut-of-an-old-list.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python refused the receipt of a settled line whose block was pruned](bugs/python-refused-a-pruned-line.md)
 - [Python's client could not connect after the main thread had returned](bugs/python-after-the-main-thread.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
@@ -687,6 +721,7 @@ The decisions that still hold come first in each group.
 - [The access log missed the payments of a client that left](bugs/the-access-log-missed-abandoned-payments.md)
 - [The founding accounts needed witnesses](bugs/founding-accounts-needed-witnesses.md)
 - [The founding accounts were fetched for each feed](bugs/founding-accounts-fetched-for-each-feed.md)
+- [The least cap could not serve a large block](bugs/the-least-cap-could-not-serve-a-large-block.md)
 - [The roll call waited behind the receipt](bugs/the-roll-call-behind-the-receipt.md)
 - [The samples after a fast clock](bugs/the-samples-after-a-fast-clock.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [Two tests of the clients that were eased](bugs/two-client-tests-that-were-eased.md)
@@ -702,6 +737,7 @@ The decisions that still hold come first in each group.
 - [A check of the client's new core](checks/the-new-client.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
 - [Random certificates beside OpenSSL](checks/certificates-beside-openssl.md)
+- [Three testers on the work that followed 0.9.0](checks/three-testers-after-0-9.md)
 - [Trying the read path](checks/trying-the-read-path.md)
 - [Twins, witnessed lists and empty blocks](checks/twins-witnessed-lists-and-empty-blocks.md)
 
@@ -714,6 +750,7 @@ The decisions that still hold come first in each group.
 
 **Decisions**
 
+- [A cost for each submission](decisions/a-cost-for-each-submission.md)
 - [Fitting 49 validators on one machine](decisions/fitting-49-on-one-machine.md)
 - [Keeping names for good](decisions/names-for-good.md)
 - [Larger jobs of signature checks](decisions/larger-signature-jobs.md)
@@ -758,6 +795,7 @@ The decisions that still hold come first in each group.
 - [A list that 0.3.0 paid payer by payer](bugs/a-list-that-0-3-paid-payer-by-payer.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that had been paid was called a conflict](bugs/a-paid-list-called-a-conflict.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A member's named orders had no daily limit](bugs/named-orders-without-a-limit.md)
+- [A message with two payees was paid](bugs/a-message-with-two-payees-was-paid.md)
 - [A name that 0.4.0 had paid showed its refusal](bugs/a-paid-old-name-showed-its-refusal.md)
 - [A page of names that every validator had lost](bugs/a-page-of-names-that-all-had-lost.md)
 - [A paid job was called `unauthorised`](bugs/a-paid-job-called-unauthorised.md)
@@ -765,10 +803,13 @@ The decisions that still hold come first in each group.
 - [A payee relabelled its payer's debit](bugs/a-payee-relabelled-its-payer-s-debit.md)
 - [A payment that settled under 0.3.0 was called refused, and was paid again](bugs/a-name-that-0-3-paid-a-week-later.md)
 - [A peer with an empty copy was dropped](bugs/a-peer-with-an-empty-copy-was-dropped.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A private element chose the payee](bugs/a-private-element-chose-the-payee.md)
 - [A pruned validator threw its ledger away for a page of names](bugs/a-pruned-log-threw-its-ledger-away.md)
 - [A read took another network's word](bugs/the-word-of-another-network.md)
 - [A refused accept is called pending to the hold's payer](bugs/a-refused-accept-is-called-pending.md)
+- [A rerun read half of a linked group](bugs/a-rerun-read-half-of-a-linked-group.md)
 - [A retry paid lines that release 0.4.0 had retried under another name](bugs/old-refusals-were-retried-unchecked.md)
+- [A return was counted against a namesake](bugs/a-return-counted-against-a-namesake.md)
 - [A reused name stopped the inquiry](bugs/a-reused-name-stopped-the-inquiry.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A revocation list was ignored for the encoding of a name](bugs/revocation-lists-with-another-spelling.md)
 - [A single payment ignored a list's claims](bugs/single-payments-ignored-claims.md)
@@ -799,6 +840,7 @@ The decisions that still hold come first in each group.
 - [The last earlier blocks waited for a payment](bugs/the-last-earlier-blocks-waited-for-a-payment.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [The later parts and lines of an old job had no receipts by name](bugs/the-later-parts-of-an-old-job.md)
 - [The sample services paid joined files twice](bugs/the-samples-paid-joined-files-twice.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
+- [The test of the rate ran out of money](bugs/the-test-of-the-rate-ran-out-of-money.md)
 - [Three rival files can all lose](bugs/three-rival-files-all-lose.md)
 - [Two files under one name both paid if they started half a minute apart](bugs/a-payer-out-of-names-was-passed-over.md)
 - [Two rival files both paid if their only shared payer was out of names](bugs/rivals-that-share-a-payer-out-of-names.md)
@@ -831,6 +873,7 @@ The decisions that still hold come first in each group.
 - [An adapter fails closed](decisions/an-adapter-fails-closed.md)
 - [An adapter's status asks the network](decisions/an-adapter-s-status-asks-the-network.md)
 - [Messages that move no money](decisions/messages-that-move-no-money.md)
+- [One verdict says that nothing was paid](decisions/one-verdict-says-that-nothing-was-paid.md)
 - [Showing failing payments, and behaving as a server](decisions/showing-failing-payments.md)
 - [Telling a reader of the adapter's database from a writer](decisions/telling-a-reader-from-a-writer.md)
 - [The adapter checks every page that it reads](decisions/checking-every-page.md)
@@ -847,9 +890,12 @@ The decisions that still hold come first in each group.
 - [A branch's return counted against its head office's payment](bugs/a-return-counted-against-the-head-offices-payment.md)
 - [A customer's line blocked a bank's payment](bugs/a-customers-line-blocked-a-banks-payment.md)
 - [A declared encoding was ignored](bugs/a-declared-encoding-was-ignored.md)
+- [A deposed adapter never copied again](bugs/a-deposed-adapter-never-copied-again.md)
+- [A failed sync lost an adapter's later commits](bugs/a-failed-sync-lost-an-adapters-later-commits.md)
 - [A former branch's message went to its head office at another member](bugs/a-former-branchs-message-went-to-its-head-office.md)
 - [A line did not show its group header, or who had signed it](bugs/a-line-did-not-show-its-group-header.md)
 - [A listed certificate was distrusted in silence](bugs/a-listed-certificate-was-distrusted.md)
+- [A message for another clearing system was paid](bugs/a-message-for-another-clearing-system-was-paid.md)
 - [A message from an account that the payee had never listed did not come](bugs/a-message-from-an-unknown-account-never-came.md)
 - [A message never came once its payer had a new BIC and a new account](bugs/a-new-bic-stranded-a-message.md)
 - [A message was paid again once its caller listed another account](bugs/a-callers-new-account-paid-a-message-again.md)
@@ -863,18 +909,27 @@ The decisions that still hold come first in each group.
 - [A new key for an account stalled its payments for a minute](bugs/a-new-account-key-stalled-an-adapter.md)
 - [A new key for the account in adapter.toml stopped all payments](bugs/a-new-key-for-the-named-account-stopped-an-adapter.md)
 - [A pacs.002 that copied its payment's agents was refused](bugs/an-answer-with-copied-agents.md)
+- [A payee was told that a payment never came](bugs/a-payee-was-told-that-a-payment-never-came.md)
 - [A payer's enquiry about a pacs.008 was compared with too little](bugs/no-copy-of-an-instant-payment.md)
 - [A paying adapter said that the network commits nothing](bugs/a-paying-adapter-said-that-nothing-commits.md)
+- [A pending recall was given up at its first refusal](bugs/a-pending-recall-was-given-up-at-its-first-refusal.md)
+- [A quoted payment was paid](bugs/a-quoted-payment-was-paid.md)
 - [A reboot let an adapter's restored files pass](bugs/a-reboot-let-an-adapter-s-restored-files-pass.md)
 - [A refused return aborted an adapter](bugs/a-refused-return-aborted-an-adapter.md)
 - [A restore under a running adapter paid its keys again](bugs/a-restore-under-a-running-adapter.md)
+- [A shell that only read erased an adapter's messages](bugs/a-shell-that-only-read-erased-an-adapters-messages.md)
+- [A standby believed a poorer directory](bugs/a-standby-believed-a-poorer-directory.md)
+- [A standby that copied nothing was called ready](bugs/a-standby-that-copied-nothing-was-called-ready.md)
 - [A standby took the payee's silence for agreement](bugs/a-standby-took-silence-for-agreement.md)
 - [A stranger could exhaust an adapter's memory](bugs/a-stranger-exhausted-an-adapter-s-memory.md)
 - [A stranger's half-sent bodies blocked an adapter's deliveries](bugs/a-stranger-blocked-an-adapter-s-deliveries.md)
+- [A superseded adapter rejected what its successor paid](bugs/a-superseded-adapter-rejected-what-its-successor-paid.md)
 - [A superseded adapter swallowed messages](bugs/a-superseded-adapter-swallowed-messages.md)
 - [A test's stall ended by itself](bugs/a-stall-that-ended-by-itself.md)
 - [A third bank made instant payments expire](bugs/a-third-bank-made-instant-payments-expire.md)
+- [An accept that settled was reported as failed](bugs/an-accept-that-settled-was-reported-as-failed.md)
 - [An account's old key came back, and a request paid twice](bugs/an-old-key-came-back-and-paid-twice.md)
+- [An acknowledged recall was lost with its receiver's database](bugs/an-acknowledged-recall-was-lost-with-its-receivers-database.md)
 - [An acknowledgement accepted the opposite payment](bugs/an-acknowledgement-accepted-the-opposite-payment.md)
 - [An adapter called a first request a repeat](bugs/a-first-request-was-called-a-repeat.md)
 - [An adapter called a payment rejected that had been made by hand](bugs/an-adapter-called-a-retried-payment-rejected.md)
@@ -887,6 +942,7 @@ The decisions that still hold come first in each group.
 - [An adapter refused a repeat once the money had a name](bugs/a-repeat-was-refused-once-money-had-a-name.md)
 - [An adapter stopped under `nohup`](bugs/an-adapter-stopped-under-nohup.md)
 - [An adapter that could not pay said that it was ready](bugs/a-cut-off-adapter-said-that-it-was-ready.md)
+- [An adapter that could not pay was called ready](bugs/an-adapter-that-could-not-pay-was-called-ready.md)
 - [An adapter took the keys back from its standby](bugs/an-adapter-took-the-keys-back-from-its-standby.md)
 - [An adapter's key could hang for good](bugs/an-adapter-s-key-hung-for-good.md)
 - [An adapter's look-up gave another account's payment](bugs/a-look-up-gave-another-account-s-payment.md)
@@ -899,14 +955,18 @@ The decisions that still hold come first in each group.
 - [An answer by TxId confirmed an earlier payment](bugs/an-answer-by-txid-confirmed-an-earlier-payment.md)
 - [An answer to another message accepted a hold](bugs/an-answer-to-another-message-accepted-a-hold.md)
 - [An enquiry confirmed another payment](bugs/an-enquiry-confirmed-another-payment.md)
+- [An enquiry overtook its payment](bugs/an-enquiry-overtook-its-payment.md)
 - [An idle adapter with a fast clock says that it is ready](bugs/an-idle-adapter-with-a-fast-clock-says-that-it-is-ready.md)
+- [An old directory outranked a record](bugs/an-old-directory-outranked-a-record.md)
 - [An old message was paid again](bugs/an-old-message-was-paid-again.md)
 - [An old UETR paid again from a new account](bugs/an-old-uetr-paid-from-a-new-account.md)
 - [An older adapter still stopped its standby](bugs/older-adapters-still-stopped-their-standbys.md)
+- [An unread message rejected paid transactions](bugs/an-unread-message-rejected-paid-transactions.md)
 - [An upgraded adapter misjudged the pace of its reading](bugs/an-upgraded-adapter-misjudged-its-pace.md)
 - [An upgraded adapter paid a key that 0.7.0 had forgotten](bugs/an-upgraded-adapter-paid-a-forgotten-key.md)
 - [An upgraded adapter stopped paying](bugs/an-upgraded-adapter-stopped-paying.md)
 - [Another day's payment passed for a repeat](bugs/another-day-s-payment-passed-for-a-repeat.md)
+- [Each sent notice made a standby copy all again](bugs/each-sent-notice-made-a-standby-copy-all-again.md)
 - [Enquiries about returns were answered wrongly](bugs/enquiries-about-returns-were-answered-wrongly.md)
 - [Fast clocks deleted unread letters](bugs/fast-clocks-deleted-unread-letters.md)
 - [Fast clocks made an adapter forget its keys](bugs/fast-clocks-made-an-adapter-forget-its-keys.md)
@@ -915,12 +975,17 @@ The decisions that still hold come first in each group.
 - [Many lines with one tag hung an adapter](bugs/many-lines-with-one-tag-hung-an-adapter.md)
 - [Messages that were read long ago are listed as missing](bugs/read-messages-are-listed-as-missing.md)
 - [One bank's return used up another's](bugs/one-banks-return-used-up-anothers.md)
+- [One transaction rejected its whole message](bugs/one-transaction-rejected-its-whole-message.md)
 - [Parts of a message were dropped](bugs/parts-of-a-message-were-dropped.md)
+- [Routes for peers showed payments to strangers](bugs/peer-routes-showed-payments-to-strangers.md)
 - [Slow XML froze the adapter](bugs/slow-xml-froze-the-adapter.md)
 - [Strangers crowded out reminders](bugs/strangers-crowded-out-reminders.md)
+- [The adapter dated payments by its own clock](bugs/the-adapter-dated-payments-by-its-own-clock.md)
 - [The copy of an unpaid try had a paid message rejected](bugs/a-stale-copy-rejected-a-paid-message.md)
 - [The inbox's cursor skipped letters](bugs/the-inbox-s-cursor-skipped-letters.md)
 - [The payer's adapter keeps the names of a pacs.008](bugs/the-payers-adapter-keeps-names.md)
+- [The repeat of an issue was refused after a new key](bugs/the-repeat-of-an-issue-was-refused-after-a-new-key.md)
+- [Three faults in the list of notices](bugs/three-faults-in-the-list-of-notices.md)
 - [Tomorrow's payment was paid today](bugs/tomorrow-s-payment-was-paid-today.md)
 - [Two adapters supersede each other after a loss](bugs/two-adapters-superseded-each-other.md)
 - [Without the message, a statement shows a tag as a UETR](bugs/a-statement-shows-a-tag-as-a-uetr.md)
@@ -977,10 +1042,12 @@ The decisions that still hold come first in each group.
 - [Audits judged wrongly](bugs/audits-that-judged-wrongly.md)
 - [Behind a slow line, nothing was archived or read](bugs/a-slow-line-to-the-bucket.md)
 - [False entries in the archive's index changed answers](bugs/a-false-index-changed-answers.md)
+- [Five faults of the operators' commands](bugs/five-faults-of-the-operators-commands.md)
 - [Held history was called pruned](bugs/held-history-was-called-pruned.md)
 - [Keys that were given up stayed so beside a source that had them](bugs/given-up-keys-stayed-given-up.md)
 - [Machines pruned on the strength of an old read-back](bugs/pruning-on-an-old-read-back.md)
 - [Named payments depended on observers and on other look-ups](bugs/a-payments-read-went-with-other-reads.md)
+- [New disks dropped what the archive lacked](bugs/new-disks-dropped-what-the-archive-lacked.md)
 - [One bad byte in an archiver stopped the archive](bugs/one-bad-byte-stopped-the-archive.md)
 - [One observer kept reads from the other sources](bugs/one-observer-kept-reads-from-the-others.md)
 - [Stored bytes never expired on a network that prunes](bugs/stored-bytes-that-never-expired.md)
@@ -1006,12 +1073,14 @@ The decisions that still hold come first in each group.
 - [A loss activated version 4 unasked](bugs/a-loss-activated-version-4-unasked.md)
 - [A message that release 0.7.0 has paid can get `RJCT` after the upgrade](bugs/a-paid-message-in-a-refused-form.md)
 - [A peer removed the barrier against earlier releases](bugs/a-peer-removed-the-barrier.md)
+- [A returning key shut honest validators out](bugs/a-returning-key-shut-honest-validators-out.md)
 - [A scrub that started over](bugs/a-scrub-that-started-over.md)
 - [A stall after a recovery of release 0.4.0](bugs/a-stall-after-a-recovery-of-0-4.md)
 - [An accept, a release and a later line were said to be in no block](bugs/ids-that-the-payer-had-not-signed.md)
 - [Five bugs of the engine that were weighed and left](bugs/what-is-left-in-the-engine.md)
 - [One liar counted twice](bugs/one-liar-counted-twice.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Refused lines were paid by the commands of two releases](bugs/refused-lines-and-an-old-command.md)
+- [Version 4 took orders that are unsafe there](bugs/version-4-took-orders-that-are-unsafe-there.md)
 
 **Measurements**
 
@@ -1022,6 +1091,7 @@ The decisions that still hold come first in each group.
 
 **Checks**
 
+- [Freezing version 5 and wire version 9](checks/freezing-version-5.md)
 - [Promise S11 beside release 0.8.0](checks/promise-s11-beside-0-8.md)
 - [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
 - [The twelfth check](checks/the-twelfth-check.md)
