@@ -135,7 +135,9 @@ impl Adapter {
                     let agrees = |its: &Mention| {
                         its.fits_line(&evidence.booked.line) && its.fits_message(directory, &evidence)
                     };
-                    if !mention.is_none_or(agrees) {
+                    // A payment in JSON has no kind of message and no other ids for a return to agree with.
+                    let is_bare = ids.uetr.is_some() && !evidence.booked.has_message();
+                    if !is_bare && !mention.is_none_or(agrees) {
                         is_used = true;
                         continue;
                     }

@@ -254,6 +254,9 @@ fn a_return_counts_only_against_the_payment_that_agrees_with_all_of_it() {
             expect(&give_back(&[&parts[0], &parts[1]]), &rejected(reason));
         }
         expect(&give_back(&[&about("TREASURY", "009"), &original(&both)]), SETTLED);
+        let order = serde_json::json!({"from": 0, "to": 1, "amount": "1.00", "currency": "EUR"});
+        a.pay("5b0e7c1a-3d42-4f6e-9a10-000000000002", &order).json(200);
+        expect(&give_back(&[&about("NONE", "008"), &original(&uetr(2))]), SETTLED);
         let retail = element("RtrId", "S") + &about("RETAIL", "009") + &original(&id);
         expect(&send(b, &pacs_004(B, A, &retail)), SETTLED);
     });
