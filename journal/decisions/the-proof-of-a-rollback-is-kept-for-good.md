@@ -15,6 +15,7 @@
 Whoever is shown a superseded chain goes over to it, and a client goes on from there by the usual rule. Anybody who had kept that proof could always show it, so nobody can do anything new.
 
 A validator keeps the proofs in a file of their own, since release 0.9.0 would drop all the decisions of a longer file `epochs`. A second recovery is often on new machines, so `recover submit` also puts the proof into the checkpoint, and later checkpoints of that folder keep it.
+That alone left the proof in the descendants of one file, and a tester forked a network whose members had run `checkpoint` instead. Both commands now fetch the validators' proofs, and check their approvals.
 Only a rollback that undoes or gives back a seat needs one, or one from before version 5.
 
 **A base that changes the members.** The approvals sign the base's hash, so its header names the sealers beyond a thief's reach. The key of a member that it admits counts too, unless the checker has listed it.
@@ -24,6 +25,6 @@ Other keys that the base gives do not count, since nobody need have guarded keys
 
 **What is left.**
 
-- If every validator's file and every checkpoint from that `submit` are lost, no proof is left. The newcomers then hear exactly what founders who lie could show them, and need the new checkpoint.
+- If every validator's file and every checkpoint that carries the proof are lost, no proof is left. The newcomers then hear exactly what founders who lie could show them, and need the new checkpoint.
 - A validator of release 0.9.0 takes a notice only from a peer whose present key the shown chain lists. So a superseded chain does not halt it once all the members that it dials have replaced their keys. This release takes a convincing proof from any peer that it has dialled.
 - A client of release 0.9.0 does not ask for earlier proofs. It is safe once the newcomers have halted.

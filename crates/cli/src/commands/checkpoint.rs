@@ -40,6 +40,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             .into_iter()
             .for_each(|header| epochs.pin_sealed(header));
     }
+    switchyard_recovery::gather_proofs(&client, &mut epochs).await;
     save(epochs, destination)
 }
 

@@ -34,7 +34,7 @@ pub struct Answer {
 #[derive(Default)]
 pub struct Pages {
     pub handoffs: Handoffs,
-    decision: Option<Approved<Decision>>,
+    pub decision: Option<Approved<Decision>>,
     accounts: u32,
 }
 

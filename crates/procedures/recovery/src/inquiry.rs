@@ -10,7 +10,7 @@ use switchyard_user_io::{Destination, Failure, Report, checkpoint};
 use tokio::time::{Instant, sleep};
 
 use crate::findings::Findings;
-use crate::{DELIVERY_INTERVAL, Outside, chains, open_holds, standstill, submit};
+use crate::{DELIVERY_INTERVAL, Outside, chains, gather_proofs, open_holds, standstill, submit};
 
 /// Whom to ask, and what the asker knows already.
 pub struct Inquiry {
@@ -108,6 +108,7 @@ impl Inquiry {
         let approvals = [&approved.approvals[..], &lost.approvals].concat();
         let all_approvals = approved.with_approvals(&approvals, &epochs.before(decision.epoch).electorate());
         RollbackProof::new(&epochs, &all_approvals).into_iter().for_each(|proof| epochs.carry(proof.into()));
+        gather_proofs(client, &mut epochs).await;
         chains::pin_sealed(asker, (findings.holder, &mut epochs), decision.base.height).await;
         let report = checkpoint::save(epochs, checkpoint)?.followed_by(recovered);
         Ok(self.with_holds(client, report, &findings, decision).await)

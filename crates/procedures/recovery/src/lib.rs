@@ -16,6 +16,7 @@ mod kept;
 mod open_holds;
 mod orders;
 mod outside;
+mod proofs;
 mod standstill;
 mod submit;
 mod summonses;
@@ -27,6 +28,7 @@ use switchyard_types::FormatVersion;
 pub use self::approval::{require_complete, require_covered};
 pub use self::inquiry::{Inquiry, Proposal};
 pub use self::outside::Outside;
+pub use self::proofs::gather_proofs;
 
 /// A rollback goes on in this version at least. In an earlier one it would bring back replaced keys and suspend nobody. It must
 /// not name a later one unasked, since that would stop the validators of release 0.9.0 just when a quorum is scarce.

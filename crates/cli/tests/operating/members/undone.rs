@@ -266,8 +266,17 @@ fn undone_newcomers_halt_although_they_have_missed_a_second_recovery() {
 /// The second rollback supersedes the first, and takes place on new machines. Only the checkpoint brings them the proof.
 #[test]
 fn undone_newcomers_halt_although_the_rollback_that_undid_them_is_given_up() {
+    roll_back_again_on_new_machines(|folder| folder.write("checkpoint.json", &folder.read("recovered.json")));
+}
+
+#[test]
+fn a_checkpoint_that_is_fetched_later_has_the_proof_that_halts_undone_newcomers() {
+    roll_back_again_on_new_machines(|folder| _ = folder.run("checkpoint --out checkpoint.json").done());
+}
+
+fn roll_back_again_on_new_machines(take_checkpoint: impl FnOnce(&Folder)) {
     undo_a_quorum_of_newcomers(|net| {
-        net.folder.write("checkpoint.json", &net.folder.read("recovered.json"));
+        take_checkpoint(&net.folder);
         net.processes.kill_all();
         for (validator, file) in [0, 1].into_iter().flat_map(|its| [(its, "epochs"), (its, "rollbacks")]) {
             fs::remove_file(net.folder.path(format!("validator-{validator}/{file}"))).ok();

@@ -16,13 +16,15 @@
 //! 5. **It is the block of a decision whose sealers leave no quorum.** They had sealed no rival, and vote no more. Liars among
 //!    them could have helped to certify one, but no other base could get a quorum's seals.
 //!
+//! Those rules speak of the protocol alone. So no sealed block counts that a known recovery has given up, whatever proves it.
+//!
 //! It [gives up](Decision::give_up_seal) the other seals of the protocol by name. The sealers of any other decision refuse it,
 //! and it supersedes the generation that theirs would have begun, in case that decision was certified unseen.
 
 use switchyard_node::survey::View;
 use switchyard_types::{
-    Certificate, Decision, Digest, FaultModel, Finality, Frontier, GenerationMark, Handoff, Header, Height,
-    ProposalId, Round, ValidatorId,
+    Certificate, Decision, Digest, EpochChain, FaultModel, Finality, Frontier, GenerationMark, Handoff,
+    Header, Height, ProposalId, Round, ValidatorId,
 };
 use switchyard_user_io::Failure;
 
@@ -56,7 +58,7 @@ impl Findings {
         if self.is_unrivalled(frontier, None) {
             return Some(frontier);
         }
-        sealed_headers(view).find_map(|header| {
+        sealed_headers(view).filter(|its| !self.is_given_up((its.height, its.hash()))).find_map(|header| {
             let is_its = |(last, certificate): &(&[Header], &Certificate)| {
                 last.last() == Some(&header) && certificate.statement.slot.sequence == header.sequence
             };
@@ -77,14 +79,29 @@ impl Findings {
         let is_sealer = |its: Frontier| its == frontier || Some(its.proposal) == closing;
         let sealers = self.those(|view| is_sealer(view.engine.frontier)).len();
         let (members, quorum) = (self.signers.committee().size(), self.signers.quorum());
-        let last_with_entries = self.decided_header(frontier).map_or(frontier.block, |its| its.parent);
-        frontier.height <= self.certified.height
-            || self.is_certified(last_with_entries)
+        let last_with_entries = match self.decided_header(frontier) {
+            Some(its) => (Height(frontier.height.0.saturating_sub(1)), its.parent),
+            None => (frontier.height, frontier.block),
+        };
+        let was_final = self.is_certified(last_with_entries.1)
             || self.is_certified(frontier.block)
             || sealers >= quorum
-            || self.signers.model == FaultModel::Crash
-                && !self.lost.iter().any(|lost| self.epochs.has_missed_a_recovery_of(lost))
-            || frontier.round.is_decided() && sealers > members - quorum
+            || self.signers.model == FaultModel::Crash && self.lost_recoveries().next().is_none()
+            || frontier.round.is_decided() && sealers > members - quorum;
+        frontier.height <= self.certified.height || was_final && !self.is_given_up(last_with_entries)
+    }
+
+    /// The lost chains with a recovery that the kept one has missed.
+    fn lost_recoveries(&self) -> impl Iterator<Item = &EpochChain> {
+        self.lost.iter().filter(|lost| self.epochs.has_missed_a_recovery_of(lost))
+    }
+
+    /// Whether such a recovery has left out this block, which is only sealed.
+    fn is_given_up(&self, (height, block): (Height, Digest)) -> bool {
+        height > self.certified.height
+            && self
+                .lost_recoveries()
+                .any(|lost| self.epochs.last_kept_by(lost, height, Some(block)).is_some())
     }
 
     fn is_certified(&self, block: Digest) -> bool {
@@ -142,7 +159,7 @@ impl Findings {
             return Ok(());
         }
         let message = format!(
-            "it builds on block {}, which may never have been final: propose another decision with this release. A              --receipt from that block keeps it",
+            "it builds on block {}, which may never have been final, or was given up: propose another decision with this release. A              --receipt from that block keeps it",
             decision.base.height
         );
         Err(Failure::refused("not_borne_out", message))

@@ -159,3 +159,29 @@ fn known_bug_a_liar_beside_a_half_sealed_decision_has_a_rollback_revive_its_base
     seal(&mut findings, 0..2, &[&decided, &sealed]);
     assert_eq!(base_of(&findings), 9, "the block is revived");
 }
+
+/// The first rollback had too few backups to keep block 10, whose payments then expired. The second has more of them.
+#[test]
+fn a_second_rollback_revives_no_sealed_block_that_the_first_has_given_up() {
+    let base_after = |has_kept_it: bool, sealers| {
+        let (mut findings, keys) = (stalled(4, FaultModel::Byzantine), TestNetwork::new(1, 1, 0));
+        let sealed = child(&findings.certified);
+        let certify = |header: &Header, round| {
+            let slot = Slot { kind: SEAL, round, sequence: header.sequence };
+            let statement =
+                Statement { slot, subject: header.hash(), claim: findings.signers.claim_of(header) };
+            let sign = |its| {
+                (its, findings.signers.sign(its, &keys.key(TestKey::Validator(its)), statement).signature)
+            };
+            Quorum { statement, signatures: (0..3).map(ValidatorId).map(sign).collect() }
+        };
+        let header = decided_after(&findings, if has_kept_it { &sealed } else { &findings.certified });
+        let first = Handoff { certificate: certify(&header, findings.draft(true, 0).round()), header };
+        let receipt = Finality::new(vec![sealed.clone()], certify(&sealed, Round(2)));
+        findings.lost = vec![findings.epochs.branch(&[first]).unwrap()];
+        seal(&mut findings, 0..sealers, &[&sealed]);
+        base_of(&findings.with_certificates(Vec::from_iter((sealers == 1).then_some(receipt))))
+    };
+    assert_eq!([4, 1].map(|sealers| base_after(false, sealers)), [9, 9]);
+    assert_eq!([4, 1].map(|sealers| base_after(true, sealers)), [10, 10]);
+}
