@@ -38,4 +38,4 @@ Only a pilot that never ends after q - f replacements avoids it. `limit_two_repl
 
 **Two gaps are no impossibility.** A validator of release 0.9.0 takes the order and seals the last block without looking at keys, and one seal releases the rest.
 And if a key overtakes the order, which must then be on its way for the whole change, a validator that has restarted since it last heard the laggard seals too.
-Closing that needs each validator to keep its peers' heights on disk, or the stall above. Both gaps also need an old machine that runs on, and a liar. Neither has a test.
+Closing that needs each validator to keep its peers' heights on disk, or the stall above. Both gaps also need an old machine that runs on, and a liar. `known_bug_a_restart_ends_the_wait_for_a_key_that_overtook_the_order` shows the second. The simulator cannot run release 0.9.0, so the first rests on reading.

@@ -87,19 +87,31 @@ fn a_key_that_is_replaced_while_the_end_of_a_pilot_is_pending_makes_it_wait() {
 }
 
 /// Member 2 takes the order while it knows of no new key, and passes it on when the key holds.
+fn overtake_the_order(cluster: &mut Cluster) {
+    let (order, key) = (cluster.switch_order("pbft", 100), SecretKey::from_seed(&[4; 32]));
+    let slow = cluster.impose(Rule::one_way(&[2], &[0, 1, 4], Effect::Lose).only(&[Topic::Batch]));
+    cluster.submit(2, &order);
+    cluster.run_for(millis(100));
+    let rekey = cluster.order(4, MemberOrder::rekey_validator(&cluster.genesis.id(), id(4), &key));
+    cluster.submit(0, &rekey);
+    await_key(cluster, 4, key);
+    assert!(!cluster.is_final(&order));
+    cluster.lift(slow);
+    cluster.expect("it is ordered", SOON, |cluster| cluster.is_final(&order));
+}
+
 #[test]
 fn a_key_that_overtakes_the_order_to_end_a_pilot_makes_it_wait() {
+    end_pilot_without_two_machines(overtake_the_order);
+}
+
+#[test]
+#[should_panic(expected = "two proposals are final")]
+fn known_bug_a_restart_ends_the_wait_for_a_key_that_overtook_the_order() {
     end_pilot_without_two_machines(|cluster| {
-        let (order, key) = (cluster.switch_order("pbft", 60), SecretKey::from_seed(&[4; 32]));
-        let slow = cluster.impose(Rule::one_way(&[2], &[0, 1, 4], Effect::Lose).only(&[Topic::Batch]));
-        cluster.submit(2, &order);
-        cluster.run_for(millis(100));
-        let rekey = cluster.order(4, MemberOrder::rekey_validator(&cluster.genesis.id(), id(4), &key));
-        cluster.submit(0, &rekey);
-        await_key(cluster, 4, key);
-        assert!(!cluster.is_final(&order));
-        cluster.lift(slow);
-        cluster.expect("it is ordered", SOON, |cluster| cluster.is_final(&order));
+        overtake_the_order(cluster);
+        cluster.kill(1);
+        cluster.restart(1);
     });
 }
 
