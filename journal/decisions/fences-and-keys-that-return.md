@@ -56,3 +56,8 @@ So the book of an upgraded network notes each key's first raise in version 5, an
 
 Comparing the fence's number with the time of the activation would have needed no note. But programs may choose their own numbers, so that would have barred some keys for good and let others pass.
 The cost is one note for each fenced key, and one restart of a service before the first account is moved to its key. The former expected failure now demands `weak_key`, and that the stale payment stays out after the raise too.
+
+## Programs that sign their own bytes
+
+A rollback that undoes the raise from 7 to 8 still lets such a program pay behind 7, if it signs the new generation without raising its fence again. `known_bug_a_rollback_brings_back_a_fence_for_a_program_that_signs_its_own_bytes` shows it.
+A later version could have a rollback add a large step, drawn from its hash, to every raised fence. That has not been tried. Adapters would have to tell that step from a rival's raise, and a key whose first raise was undone would stay open.

@@ -27,6 +27,10 @@ use crate::voting::outbox::Outbox;
 use crate::wire::{Position, STRETCH_BATCH_BYTES, STRETCH_PROPOSAL_BYTES, proposal_bytes};
 use crate::{Halt, LedgerJob, Output};
 
+/// The ledger keeps an undo record and a tree for each block until its commit, which comes after all the executions that were
+/// asked for. No bytes of batches limit those of a proposal that only releases holds, which take about 240 kB.
+const EXECUTED_AHEAD_MAX: u64 = 256;
+
 pub struct Chain {
     pub epochs: EpochChain,
     /// The newest certified header.
@@ -275,12 +279,18 @@ impl Chain {
         }
     }
 
-    /// Has the ledger execute up to `target`, which is ready, undoing another fork if need be.
+    /// Has the ledger execute up to `target`, which is ready, undoing another fork if need be. While a certificate waits for
+    /// its commit, what lies far beyond it is postponed.
     fn steer(&mut self, target: ProposalId, pool: &Pool, outbox: &mut Outbox) {
-        let Self { tree, executing, backlog, .. } = self;
+        let Self { tree, executing, backlog, certificates, has_postponed, .. } = self;
+        let far = Sequence(tree.anchor.sequence.0 + EXECUTED_AHEAD_MAX);
+        let horizon = certificates.lowest().map(|lowest| lowest.slot.sequence.max(far));
+        let is_too_far = |proposal: &&Proposal| horizon.is_some_and(|horizon| proposal.sequence > horizon);
+        let ancestry = || tree.ancestry(target).map(|node| &node.proposal);
+        *has_postponed |= ancestry().next().as_ref().is_some_and(is_too_far);
         let depth = |proposal: &Proposal| (proposal.sequence.0 - tree.anchor.sequence.0 - 1) as usize;
         let unexecuted = |proposal: &&Proposal| executing.get(depth(proposal)) != Some(&proposal.id());
-        let path: Vec<_> = tree.ancestry(target).map(|node| &node.proposal).take_while(unexecuted).collect();
+        let path: Vec<_> = ancestry().skip_while(is_too_far).take_while(unexecuted).collect();
         let Some(oldest) = path.last() else { return };
         executing.truncate(depth(oldest));
         *backlog += path.len();

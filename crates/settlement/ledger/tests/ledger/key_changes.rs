@@ -211,3 +211,18 @@ fn only_a_long_step_raises_a_guarded_fence() {
     });
     assert_eq!(outcomes, [[Settled; 6], [Settled, Settled, Lapsed, Settled, Settled, Settled]]);
 }
+
+/// The libraries sign no generation beyond a rollback with an earlier fence. A program that signs its own bytes may.
+#[test]
+#[should_panic(expected = "the service that was shut out pays again")]
+fn known_bug_a_rollback_brings_back_a_fence_for_a_program_that_signs_its_own_bytes() {
+    let mut chain = Chain::new(20);
+    raise(&mut chain, 1);
+    let undone = Action::Account { account: AccountId(1), order: AccountOrder::RaiseFence { number: 8 } };
+    let undone = [chain.submission(key(1), undone)];
+    assert_eq!(chain.execute(&[&undone]).execution.outcomes, [Settled]);
+    chain.accept_loss(20);
+    let mut payment = chain.pay(1, 2, 5);
+    payment.content.terms.fence = Some(7);
+    assert_ne!(chain.fate(&payment), Included, "the service that was shut out pays again");
+}

@@ -20,6 +20,12 @@ const TICK: Duration = Duration::from_secs(1);
 const WAKE_GAP_MIN: Duration = Duration::from_micros(10);
 
 impl Cluster {
+    /// How many proposals wait for the machine's ledger.
+    pub fn executions_queued(&self, machine: MachineId) -> usize {
+        let jobs = self.machines[machine].process.iter().flat_map(|process| &process.ledger_jobs);
+        jobs.filter(|job| matches!(job, LedgerJob::Execute { .. })).count()
+    }
+
     pub(super) fn run_job(&mut self, machine: MachineId, job: Job) {
         let hung_until = self.machines[machine].disk_hung_until;
         match job {

@@ -110,3 +110,22 @@ fn a_validator_whose_word_that_it_has_caught_up_is_lost_is_let_in_all_the_same()
     cluster.expect("it is let in", seconds(10), |cluster| !is_left_out(cluster));
     assert!(lost.get() > 0);
 }
+
+/// Each block that is executed and uncommitted takes memory, and a backlog of releases makes thousands without any batch.
+#[test]
+fn a_laggard_executes_only_so_far_ahead_of_its_commits() {
+    let mut hardware = Hardware::new(4.0, 1_000.0);
+    hardware.costs.transfer = std::time::Duration::from_micros(200);
+    let mut cluster = quiet(Setup { seed: seed(), ..Setup::on(hardware, "pbft", 4) });
+    cluster.add_crowd(Crowd { transfers_per_payment: 10, ..Crowd::at(&[0, 1, 2]) }, 1_000);
+    cluster.kill(3);
+    cluster.run_for(seconds(30));
+    cluster.restart(3);
+    let (missed, most) = (blocks_behind(&cluster, 3), std::cell::Cell::new(0));
+    cluster.expect("it catches up", seconds(20), |cluster| {
+        most.set(most.get().max(cluster.executions_queued(3)));
+        blocks_behind(cluster, 3) < 20
+    });
+    println!("it had missed {missed} blocks, and queued {} at most", most.get());
+    assert!(missed > 1_000 && most.get() <= 256);
+}
