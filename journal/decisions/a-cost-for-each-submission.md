@@ -42,3 +42,7 @@ So every order now pays more for its work than a transfer does. None grew dearer
 
 Lines have no surcharge, so their windows, turns and proposals are as before. With the version pinned, the simulator's tests of load give the same histories. A validator looks over each batch once more, and a gateway over each submission.
 Orders in bulk are slower: a batch holds about 110 re-keys, where it held 800.
+
+The ledger's example `speed` timed single transfers before and after, in a release build on a crowded machine. Eight pairs of runs gave 710,000 to 1,101,000 lines a second before, and 679,000 to 1,064,000 after.
+The medians were 1,010,000 and 917,000, and two shorter series also favoured the old build by about a tenth. The noise is larger than that, so a loss of that size is neither shown nor ruled out. The only new work there is one
+search of a bucket that is already in the cache. The whole network's rate was not measured.
