@@ -18,8 +18,10 @@ with Suspended(4, "--accounts", 100, port=7400) as net:
     net.settle()
     lose(net)
     need(net.ask("status").get("state") == "suspended", "the members are not suspended")
-    status = relayed(net, delay(0 if CONTROL else 1.1))[0].ask("status")
-    expect(
-        status["exit"] != 0,
-        f"every member is suspended, and status says {brief(status, 'exit', 'state', 'suspended')}",
-    )
+    afar, _ = relayed(net, delay(0 if CONTROL else 1.1))
+    for _ in range(8):  # About every second call shows it.
+        status = afar.ask("status")
+        expect(
+            status["exit"] != 0,
+            f"every member is suspended, and status says {brief(status, 'exit', 'state')}",
+        )
