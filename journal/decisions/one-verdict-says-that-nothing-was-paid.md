@@ -58,7 +58,8 @@ A payee's index keeps no trace of what came before its oldest line, so its `NOOR
 ## What it costs
 
 - A commit of the index that holds a rejection waits for the disk.
-- A refusal takes two or three more reads of the network. It waits, for up to 30 s, for a message that is slow to arrive.
+- A refusal takes two or three more reads of the network. It waits, for up to 30 s, for a message that is slow to arrive. A tester's one half-sent message
+  delayed an unrelated `RJCT` and a 404 by 29.8 s, where 0.9.0 took 0.03 s. We left that: to cancel a silent upload would fail callers on lossy uplinks.
 - A payee's rejection is answered only once its own index has it.
 - A paying adapter asks one validator for the time every ten seconds. With a slow clock, that makes an empty block.
 - Each undone rejection shows as two more refused entries in its payer's feed.

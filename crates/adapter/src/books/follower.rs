@@ -123,10 +123,12 @@ impl Adapter {
             if let Some(opening) = rows.rfind(|row| row.order == Some("open_accounts")) {
                 self.accounts.note_opening(opening.height);
             }
-            for (key, refused) in self.refused_names_in(&blocks).await.map_err(Stop::Network)? {
-                block_in_place(|| writer.lock().refuse_name(key, &refused)).map_err(Stop::Own)?;
-            }
-            block_in_place(|| writer.lock().extend(&blocks)).map_err(Stop::Own)?;
+            let names = self.refused_names_in(&blocks).await.map_err(Stop::Network)?;
+            block_in_place(|| {
+                let writer = &mut *writer.lock();
+                writer.refuse_names(&names).and_then(|()| writer.extend(&blocks))
+            })
+            .map_err(Stop::Own)?;
             self.awaited.announce(&blocks, |_| true);
             self.count_outcomes(&blocks);
             if let Some(newest) = blocks.iter().rev().find_map(|block| block.rows.first()) {

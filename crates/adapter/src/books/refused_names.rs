@@ -2,7 +2,7 @@
 
 use rusqlite::params;
 use switchyard_client::{Error, FeedBlock, Row};
-use switchyard_types::{AccountId, Outcome, encode};
+use switchyard_types::{AccountId, Entry, Outcome, encode};
 
 use super::booked::Booked;
 use super::index::Index;
@@ -27,37 +27,64 @@ impl Index {
 }
 
 impl IndexWriter {
-    pub fn refuse_name(&mut self, key: Tag, refused: &Booked) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO refused_names VALUES (?, ?)";
+    pub fn refuse_names(&mut self, names: &[(Tag, Booked)]) -> Result<()> {
+        if names.is_empty() {
+            return Ok(());
+        }
         Ok(self.database.write_synced(|transaction| {
-            transaction.execute(sql, params![key.0, encode(refused)]).map(drop)
+            let mut insert = transaction.prepare("INSERT OR IGNORE INTO refused_names VALUES (?, ?)")?;
+            names.iter().try_for_each(|(key, line)| insert.execute(params![key.0, encode(line)]).map(drop))
         })?)
     }
 }
 
+fn is_refused_supply(Row { line, outcome, effect, .. }: &Row) -> bool {
+    line.as_ref().changes_supply()
+        && !outcome.is_success()
+        && *outcome != Outcome::Paused
+        && effect.posting.account == line.transfer.from
+}
+
 impl Adapter {
-    /// Those in `blocks`, whoever has sent them, since this adapter may be the one that is asked after a rollback.
+    /// Those in `blocks`, whichever program has sent them, since this adapter may be the one that is asked after a rollback.
+    ///
+    /// Any account can have issues refused, and the follower waits for this. So only an issuer's cost a block's reading.
     pub(super) async fn refused_names_in(&self, blocks: &[FeedBlock]) -> Result<Vec<(Tag, Booked)>, Error> {
-        let is_refused = |Row { line, outcome, effect, .. }: &Row| {
-            line.as_ref().changes_supply()
-                && !outcome.is_success()
-                && *outcome != Outcome::Paused
-                && effect.posting.account == line.transfer.from
-        };
-        let mut refused = Vec::new();
-        for row in blocks.iter().flat_map(|block| &block.rows) {
-            // The lines of one submission share its name.
-            if !is_refused(row) || refused.last().is_some_and(|(_, last): &(Tag, Booked)| last.id == row.id) {
-                continue;
-            }
-            let proved = match self.client.line_at(row.height, row.index).await {
-                Err(Error::Pruned { .. } | Error::MaybePruned { .. } | Error::Refused { .. }) => None,
-                proved => proved?,
-            };
-            let name = proved.as_ref().and_then(|its| its.receipt.entry().submission.content.name.as_ref());
-            refused
-                .extend(name.map(|name| (name_key(row.line.transfer.from, &name.label), row.clone().into())));
+        let rows = blocks.iter().flat_map(|block| &block.rows);
+        let mut refused = Vec::from_iter(rows.filter(|row| is_refused_supply(row)));
+        if refused.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(refused)
+        let currencies = Box::pin(self.client.currencies()).await?;
+        refused.retain(|row| currencies.iter().any(|its| its.issuer == Some(row.line.transfer.from)));
+        let mut named = Vec::new();
+        for rows in refused.chunk_by(|a, b| a.height == b.height) {
+            let entries = match Box::pin(self.entries_of(rows)).await {
+                Err(Error::Pruned { .. } | Error::MaybePruned { .. } | Error::Refused { .. }) => continue,
+                entries => entries?,
+            };
+            for &row in rows {
+                let entry = entries[..entries.partition_point(|its| its.index <= row.index)].last();
+                let content = entry.map(|its| &its.submission.content).filter(|its| its.id == row.id);
+                let name = content.and_then(|its| its.name.as_ref());
+                named.extend(
+                    name.map(|its| (name_key(row.line.transfer.from, &its.label), row.clone().into())),
+                );
+            }
+        }
+        Ok(named)
+    }
+
+    /// At least those of these `rows` of one block, in their order.
+    async fn entries_of(&self, rows: &[&Row]) -> Result<Vec<Entry>, Error> {
+        if !self.client.is_institution() {
+            return Ok(self.client.block(rows[0].height).await?.block.entries);
+        }
+        let mut entries = Vec::new();
+        for Row { height, index, .. } in rows.chunk_by(|a, b| a.id == b.id).map(|lines| lines[0]) {
+            entries
+                .extend(self.client.line_at(*height, *index).await?.map(|its| its.receipt.entry().clone()));
+        }
+        Ok(entries)
     }
 }

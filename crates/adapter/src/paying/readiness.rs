@@ -100,7 +100,12 @@ impl Adapter {
                     }
                 })
             }
-            Phase::Refusing(problem) => Err(problem.clone()),
+            Phase::Refusing(problem) => Err(match self.iso.remembered.require_whole() {
+                Err(lack) if problem.kind.is_passive() => {
+                    problem.kind.because(format!("{problem}. It is not ready to take over: {lack}"))
+                }
+                _ => problem.clone(),
+            }),
             Phase::Paying(tenure) if !tenure.has_ended() => self.require_keys().map(|()| tenure.clone()),
             _ => self.require_keys().and(Err(Kind::Unavailable.because("the adapter is raising its fences"))),
         }

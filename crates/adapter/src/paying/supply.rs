@@ -51,7 +51,7 @@ impl Adapter {
                         Conflict,
                         "it was refused, and a command has tried it again with --retry, which may have settled"
                     );
-                    block_in_place(|| self.writer.lock().refuse_name(key, &booked))?;
+                    block_in_place(|| self.writer.lock().refuse_names(&[(key, booked.clone())]))?;
                 }
                 booked
             }

@@ -33,7 +33,9 @@ impl Remembered {
         let advice = format!(
             "its directory.toml is poorer than that of the adapter that pays, so correct it and restart: {lack}"
         );
-        *self.lack.lock() = Some(Kind::Unavailable.because(advice));
+        // Nobody is told of it before it is stored, so a restart that follows cannot miss it.
+        let mut noted = self.lack.lock();
+        *noted = Some(Kind::Unavailable.because(advice));
         known::change(&self.data, |transaction| other.store(transaction))
             .map_err(|error| Kind::Database.because(error))
     }

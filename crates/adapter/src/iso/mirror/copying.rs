@@ -91,6 +91,20 @@ impl Adapter {
         }
     }
 
+    /// For a superseded adapter that copies no messages. It can be promoted like any standby.
+    pub(super) async fn keep_comparing_directories(&self) -> Infallible {
+        let mut sources = Vec::new();
+        loop {
+            self.renew_sources(&mut sources).await.ok();
+            for Source { courier, directory, .. } in &mut sources {
+                if Instant::now() >= directory.1 {
+                    *directory = self.copy_directory(courier, directory.0).await.unwrap_or(*directory);
+                }
+            }
+            sleep(DIRECTORY_INTERVAL).await;
+        }
+    }
+
     /// They are the adapters of the banks whose keys this one has.
     async fn renew_sources(&self, sources: &mut Vec<Source>) -> Result<()> {
         self.await_records().await?;

@@ -181,6 +181,7 @@ impl Adapter {
                 _ = async { phase.wait_for(|phase| phase.awaits_promotion().is_none()).await.map(drop) } => {}
                 // One that its operator has merely replaced must not push its messages into its successor's folder.
                 never = self.keep_copying(), if self.options.is_standby => match never {},
+                never = self.keep_comparing_directories(), if !self.options.is_standby => match never {},
             }
             self.iso.mirror.reset();
             tokio::select! {

@@ -149,6 +149,16 @@ fn a_standby_whose_directory_lacks_a_former_account_is_neither_promoted_nor_star
 }
 
 #[test]
+fn a_superseded_adapter_whose_directory_lacks_a_new_account_is_not_promoted() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let first = banks.start(&net.folder, 1, "1");
+    banks.directory = banks.directory.replace("EUR = 1,", "EUR = 9,");
+    let _second = banks.start(&net.folder, 1, "2");
+    await_words(&first, "its directory.toml is poorer");
+    promote(&first).unwrap().fails(503, "unavailable");
+}
+
+#[test]
 fn an_adapter_is_neither_ready_nor_promoted_once_any_of_its_databases_has_failed() {
     let (net, banks) = (start_net(), Banks::new());
     for name in ["inbox", "outbox", "notices"] {

@@ -8,8 +8,8 @@ use serde_json::json;
 use super::iso_banks::*;
 use super::json::{order, with};
 use super::messages::{SETTLED, expect, send};
-use super::service::Http;
-use super::{start_adapter, start_net};
+use super::service::{Adapter, Http};
+use super::{eventually, start_adapter, start_net};
 use crate::calendar::{Calendar, DAY};
 
 /// A request whose route has begun to read its body.
@@ -121,10 +121,8 @@ fn the_repeat_of_an_issue_or_an_accept_needs_no_key_and_a_new_one_is_not_refused
     requests("new", &holds[1]).iter().for_each(|reply| reply.fails(503, "wrong_key"));
 }
 
-/// A known issue: a payee's index keeps no trace of what has come before its oldest line.
-#[test]
-#[should_panic(expected = "the payment is denied")]
-fn known_bug_a_payee_gets_noor_for_a_payment_from_before_its_index() {
+/// The first bank paid the second through the folders `a` and `lost`, and then these spans have passed.
+fn after_a_payment(days: &[u32]) -> (Calendar, Banks) {
     let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
     banks.directory = banks.directory.replace("EUR", "XXX");
     let start = |calendar: &Calendar, member, dir| {
@@ -134,10 +132,37 @@ fn known_bug_a_payee_gets_noor_for_a_payment_from_before_its_index() {
         let [a, _b] = [(0, "a"), (1, "lost")].map(|(member, dir)| start(&calendar, member, dir));
         expect(&send(&a, &pacs_009(A, B, &uetr(1)).replace("EUR", "XXX")), "<TxSts>ACSC<");
     }
-    for days in [1, 1, 30, 10, 1] {
+    for &days in days {
         calendar.pass(days * DAY);
         (0..10).for_each(|_| _ = calendar.run("transfer --from 8 --to 9 --amount 1").done());
     }
-    let answer = send(&start(&calendar, 1, "new"), &pacs_028(&[&original(&uetr(1)), &agents(A, B)]));
+    (calendar, banks)
+}
+
+fn start_late((calendar, banks): &(Calendar, Banks), member: usize, dir: &str) -> Adapter {
+    banks.start_by(|line| calendar.command(line), &calendar.net.folder, member, dir)
+}
+
+/// A known issue: a payee's index keeps no trace of what has come before its oldest line.
+#[test]
+#[should_panic(expected = "the payment is denied")]
+fn known_bug_a_payee_gets_noor_for_a_payment_from_before_its_index() {
+    let later = after_a_payment(&[1, 1, 30, 10, 1]);
+    let answer = send(&start_late(&later, 1, "new"), &pacs_028(&[&original(&uetr(1)), &agents(A, B)]));
     assert!(!answer.contains("<Cd>NOOR<"), "the payment is denied");
+}
+
+/// A known issue with the same cause. The payer's adapter still has the payment.
+#[test]
+#[should_panic(expected = "the recall is refused")]
+fn known_bug_a_payees_new_database_refuses_the_recall_of_a_payment_from_before_its_index() {
+    let later = after_a_payment(&[1, 1, 8, 1]);
+    let [a, _b] = [(0, "a"), (1, "new")].map(|(member, dir)| start_late(&later, member, dir));
+    let sample = std::fs::read_to_string("../adapter/samples/camt.056.xml").unwrap();
+    let (head, rest) = sample.split_once("<OrgnlUETR>").unwrap();
+    let recall = [head, &original(&uetr(1)), rest.split_once("</OrgnlIntrBkSttlmAmt>").unwrap().1].concat();
+    let is_tried = |answer: &String| !answer.contains("once the other bank's adapter answers");
+    let answer = eventually(|| Some(send(&a, &recall)).filter(is_tried));
+    assert!(!answer.contains("It was refused"), "the recall is refused");
+    expect(&answer, "<StsCd>COMP<");
 }
