@@ -121,8 +121,8 @@ fn the_repeat_of_an_issue_or_an_accept_needs_no_key_and_a_new_one_is_not_refused
     requests("new", &holds[1]).iter().for_each(|reply| reply.fails(503, "wrong_key"));
 }
 
-/// The first bank paid the second through the folders `a` and `lost`, and then these spans have passed.
-fn after_a_payment(days: &[u32]) -> (Calendar, Banks) {
+/// The first bank paid the second 43 days ago, through the folders `a` and `lost`.
+fn long_after_a_payment() -> (Calendar, Banks) {
     let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
     banks.directory = banks.directory.replace("EUR", "XXX");
     let start = |calendar: &Calendar, member, dir| {
@@ -132,7 +132,7 @@ fn after_a_payment(days: &[u32]) -> (Calendar, Banks) {
         let [a, _b] = [(0, "a"), (1, "lost")].map(|(member, dir)| start(&calendar, member, dir));
         expect(&send(&a, &pacs_009(A, B, &uetr(1)).replace("EUR", "XXX")), "<TxSts>ACSC<");
     }
-    for &days in days {
+    for days in [1, 1, 30, 10, 1] {
         calendar.pass(days * DAY);
         (0..10).for_each(|_| _ = calendar.run("transfer --from 8 --to 9 --amount 1").done());
     }
@@ -147,7 +147,7 @@ fn start_late((calendar, banks): &(Calendar, Banks), member: usize, dir: &str) -
 #[test]
 #[should_panic(expected = "the payment is denied")]
 fn known_bug_a_payee_gets_noor_for_a_payment_from_before_its_index() {
-    let later = after_a_payment(&[1, 1, 30, 10, 1]);
+    let later = long_after_a_payment();
     let answer = send(&start_late(&later, 1, "new"), &pacs_028(&[&original(&uetr(1)), &agents(A, B)]));
     assert!(!answer.contains("<Cd>NOOR<"), "the payment is denied");
 }
@@ -156,8 +156,13 @@ fn known_bug_a_payee_gets_noor_for_a_payment_from_before_its_index() {
 #[test]
 #[should_panic(expected = "the recall is refused")]
 fn known_bug_a_payees_new_database_refuses_the_recall_of_a_payment_from_before_its_index() {
-    let later = after_a_payment(&[1, 1, 8, 1]);
-    let [a, _b] = [(0, "a"), (1, "new")].map(|(member, dir)| start_late(&later, member, dir));
+    let later @ (calendar, banks) = &long_after_a_payment();
+    let keeping_longer = |line: &str| {
+        calendar.net.folder.write("a/adapter.toml", "keep_days = 60");
+        calendar.command(line)
+    };
+    let _b = start_late(later, 1, "new");
+    let a = banks.start_by(keeping_longer, &calendar.net.folder, 0, "a");
     let sample = std::fs::read_to_string("../adapter/samples/camt.056.xml").unwrap();
     let (head, rest) = sample.split_once("<OrgnlUETR>").unwrap();
     let recall = [head, &original(&uetr(1)), rest.split_once("</OrgnlIntrBkSttlmAmt>").unwrap().1].concat();
