@@ -9,9 +9,9 @@ That search rests on the inbox's index of `TxId`s, which had only holds. It now 
 
 The rule applies only to a return that has not been paid. One that has been paid is found by its digest first, and still counts against the original that it was paid against.
 
-A second tester broke this after the payee had lost its inbox, since both checks took a missing message for agreement. A return by `TxId` now waits while its original's message is still to be sent again. And a return with a UETR is refused if the chain has the same `RtrId` under the bare `TxId`, which needs no inbox.
+A second tester broke this after the payee had lost its inbox, since both checks took a missing message for agreement. A return by `TxId` and `OrgnlMsgId` now waits while its original's message is still to be sent again. I first had every return by `TxId` wait, and an older test showed that a new adapter could then return nothing while the payer's was down. And a return with a UETR is refused if the chain has the same `RtrId` under the bare `TxId`, which needs no inbox.
 
-One history remains, with an expected failure. The inbox has lost a pacs.008 that is one of the two payments, and a return that was paid with its UETR is sent again without it. Refusing every return by `TxId` whose message is lost would end that, but would leave all such instant payments with no way back. An index of the outbox's returns by `RtrId` is the fix left to try.
+One history remains, with an expected failure. The inbox lacks the messages of the two payments, and a return that was paid with its UETR is sent again without it. Refusing every return by `TxId` whose message is lost would end that, but would leave instant payments, whose messages nobody sends again, with no way back. An index of the outbox's returns by `RtrId` is the fix left to try.
 
 My first version made its table for the index's progress after the database had been opened. The table then had no triggers for the seal, and the next start called the database torn. The unit test showed that before it was merged.
 

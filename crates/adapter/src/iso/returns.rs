@@ -1,6 +1,6 @@
 //! Finds the payment that a pacs.004 returns. Either bank may have got another account since.
 
-use switchyard_iso20022::mention::Mention;
+use switchyard_iso20022::mention::{Mention, NOT_PROVIDED};
 use switchyard_iso20022::message::Instruction;
 use switchyard_iso20022::summary::Summary;
 use switchyard_types::AccountId;
@@ -67,11 +67,11 @@ impl Adapter {
         self.require_no_namesake(&Caller::of_all_accounts(), mention, &original, |_| true).await?;
         if instruction.ids.uetr.is_some() {
             self.require_unreturned_by_tx_id(instruction).await?;
-        } else {
+        } else if !["", NOT_PROVIDED].contains(&&*mention.origin.id) {
             require!(
                 !self.awaits_message(&original)?,
                 Unknown,
-                "the original's message has yet to come, and a TxId alone may mean another payment. Send the return again"
+                "the original's message has yet to come, so its MsgId cannot be compared. Send the return again"
             );
         }
         Ok((identity, accounts_of(&original)))

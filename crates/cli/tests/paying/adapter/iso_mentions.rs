@@ -286,7 +286,8 @@ fn returns_after_a_lost_inbox(is_instant: bool, ids: [&str; 2]) -> [String; 2] {
 #[test]
 fn a_return_is_paid_once_although_the_inbox_has_lost_its_original_and_a_namesake() {
     let (id, both) = (element("TxId", "7"), element("TxId", "7") + &uetr(1));
-    let [first, second] = returns_after_a_lost_inbox(false, [&id, &both]);
+    let named = element("GrpInf", &element("MsgId", "M")) + &id;
+    let [first, second] = returns_after_a_lost_inbox(false, [&named, &both]);
     expect(&first, "<TxSts>PDNG<");
     expect(&second, PAID);
     let [first, second] = returns_after_a_lost_inbox(true, [&id, &both]);
