@@ -15,7 +15,7 @@ use switchyard_limits::{Allowance, Charge};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 
 use crate::Credit;
-use crate::backlog::{BACKLOG_BYTES_MAX, Backlog};
+use crate::backlog::{BACKLOG_BYTES_MAX, Backlog, ROOM_WAIT_MAX};
 use crate::credit::{BACKLOG_BYTES_MIN, OFFERED_BYTES_MAX};
 
 /// What an answer adds to its submission, with the longest path. Set aside at admission.
@@ -66,6 +66,8 @@ pub struct AdmissionQueue<T> {
 struct Queues<T> {
     backlogs: HashMap<StreamId, Backlog<T>>,
     bytes: usize,
+    /// No lone order has a turn before this.
+    next_turn: Option<Instant>,
     /// A batch is due, and the intake waits for its first submission.
     is_idle: bool,
     closed: bool,
@@ -122,6 +124,7 @@ impl<T> AdmissionQueue<T> {
             queues: Mutex::new(Queues {
                 backlogs: HashMap::default(),
                 bytes: 0,
+                next_turn: None,
                 is_idle: false,
                 closed: false,
             }),
@@ -282,6 +285,9 @@ impl<T: Queued> Queues<T> {
     /// Light streams go first, so that a file or a flood does not delay single transfers. Of the others, the one that has
     /// lately had the least goes first, so they get equal shares however much they offer.
     ///
+    /// Light streams could keep the room below an order's cost for good. So the oldest [lone order](Backlog::lone_order) has a
+    /// turn every [`ROOM_WAIT_MAX`], in which only slight streams go while it does not fit.
+    ///
     /// There is no `room` while the validator is behind. Credit is then no reason to keep a client waiting.
     fn cut(&mut self, room: Option<Room>, now: Instant) -> Cut<T> {
         let (is_behind, room) = (room.is_none(), room.unwrap_or_default());
@@ -292,13 +298,19 @@ impl<T: Queued> Queues<T> {
         let most_bytes = self.backlogs.values().map(Backlog::wanted_bytes).max().unwrap_or(0);
         let mut backlogs: Vec<_> =
             self.backlogs.iter_mut().filter(|(_, backlog)| backlog.bytes > 0).collect();
-        backlogs
-            .sort_unstable_by_key(|(stream, its)| (!its.is_light(most_bytes), its.served_bytes(), **stream));
+        let lone_orders = backlogs.iter().filter_map(|(stream, its)| Some((its.lone_order()?, **stream)));
+        let mut turn = lone_orders.min().map(|(_, stream)| stream).filter(|_| self.next_turn <= Some(now));
+        backlogs.sort_unstable_by_key(|(stream, its)| {
+            (turn != Some(**stream), !its.is_light(most_bytes), its.served_bytes(), **stream)
+        });
         let (mut cut, mut taken) = (Cut { runs: Vec::new(), first_arrival: None, overdue: Vec::new() }, 0);
+        let unreserved_bytes = room.bytes.saturating_sub(Room::RESERVED_BYTES);
         for (stream, backlog) in backlogs {
             let (window_bytes, room_bytes) = match backlog.is_light(most_bytes) {
+                _ if turn.is_some_and(|its| its != *stream) && !backlog.is_slight() => (0, 0),
                 true => (room.bytes, room.bytes),
-                false => (room.window_bytes, room.bytes.saturating_sub(Room::RESERVED_BYTES)),
+                false if turn == Some(*stream) => (room.bytes, unreserved_bytes),
+                false => (room.window_bytes, unreserved_bytes),
             };
             let (window_bytes, bytes_max) =
                 (window_bytes.min(room.uplink_bytes), room_bytes.min(BATCH_BYTES_MAX));
@@ -309,6 +321,9 @@ impl<T: Queued> Queues<T> {
                 taken += ticket.cost();
                 cut.first_arrival = Some(cut.first_arrival.map_or(arrival, |first| first.min(arrival)));
                 run.push(ticket);
+            }
+            if turn.take_if(|its| its == stream && !run.is_empty()).is_some() {
+                self.next_turn = Some(now + ROOM_WAIT_MAX);
             }
             cut.runs.extend(Some(run).filter(|run| !run.is_empty()));
             backlog.leave_unused(window_bytes.saturating_sub(taken));

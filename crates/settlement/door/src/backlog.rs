@@ -83,6 +83,18 @@ impl<T: Queued> Backlog<T> {
             && self.wanted_bytes() <= SLIGHT_BYTES.max(most_bytes / 2)
     }
 
+    pub fn is_slight(&self) -> bool {
+        self.wanted_bytes() <= SLIGHT_BYTES
+    }
+
+    /// When its one submission came, if that is a short order whose cost alone keeps the stream from being light.
+    pub fn lone_order(&self) -> Option<Instant> {
+        let (arrival, _) = self.waiting.front().filter(|_| self.waiting.len() == 1)?;
+        let is_quiet = self.refused.is_none() && self.served_bytes() <= SLIGHT_BYTES;
+        let is_order = self.held_bytes < self.bytes && self.held_bytes <= Room::RESERVED_BYTES;
+        (is_quiet && is_order && !self.is_slight()).then_some(*arrival)
+    }
+
     /// Whether a new one would do as well.
     pub fn is_spent(&self) -> bool {
         self.bytes == 0 && self.refused.is_none() && self.served_bytes() < SLIGHT_BYTES / 64
@@ -143,7 +155,7 @@ impl<T: Queued> Backlog<T> {
     pub fn shed(&mut self, now: Instant, overdue: &mut Vec<T>) {
         let is_file = self.waiting.front().is_some_and(|(_, ticket)| ticket.cost() >= LARGE_SUBMISSION_BYTES);
         let (wait_max, before) = (if is_file { TURN_WAIT_MAX } else { ROOM_WAIT_MAX }, overdue.len());
-        let is_slight = self.wanted_bytes() <= SLIGHT_BYTES;
+        let is_slight = self.is_slight();
         while let Some((_, ticket)) = self.waiting.pop_front_if(|(arrival, _)| now > *arrival + wait_max) {
             self.note_gone(&ticket);
             overdue.push(ticket);

@@ -294,3 +294,37 @@ fn costly_orders_get_the_share_of_as_many_bytes_and_wait_without_being_refused()
     }
     assert!(of_orders.abs_diff(of_payments) <= BATCH_BYTES_MAX, "{of_orders} and {of_payments}");
 }
+
+/// The window frees 30 kB in each millisecond, and the short lists of many streams would take all of that.
+#[test]
+fn a_costly_order_gets_its_turn_among_light_streams_and_holds_no_single_transfer_up() {
+    let (queue, start) = (AdmissionQueue::default(), Instant::now());
+    let push = |now, costs: &[usize]| {
+        assert!(
+            queue
+                .push(now, queue.new_stream_with_credit(), costs.iter().copied().map(Order).collect())
+                .is_empty()
+        )
+    };
+    push(start, &[100_000; 100]);
+    (0..2_000).for_each(|_| push(start, &[20_000, 8_000]));
+    (0..3).for_each(|_| push(start, &[BATCH_BYTES_MAX]));
+    let (mut room, mut turns) = (0, Vec::new());
+    for millis in 0..600 {
+        let now = start + Duration::from_millis(millis);
+        room += 30_000;
+        push(now, &[200]);
+        let cut = queue
+            .queues
+            .lock()
+            .cut(Some(Room { bytes: room, window_bytes: 0, uplink_bytes: usize::MAX }), now);
+        let costs = Vec::from_iter(cut.runs.iter().flatten().map(Order::cost));
+        room -= costs.iter().sum::<usize>();
+        match costs[..] {
+            [BATCH_BYTES_MAX] => turns.push(millis),
+            [] => panic!("a transfer waits for an order at {millis} ms"),
+            _ => {}
+        }
+    }
+    assert!(matches!(turns[..], [..10, 400..420]), "{turns:?}");
+}
