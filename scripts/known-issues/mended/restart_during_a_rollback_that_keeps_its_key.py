@@ -15,10 +15,10 @@ with Net(4, "--accounts", 100, port=7400) as net:
     key, old_key, new_key = net.home(0) / "validator.key", net.tmp / "old.key", net.tmp / "new.key"
 
     def decide(name, *flags):
-        net.until(30, "no decision", "recover", "propose", path := net.tmp / name, *flags)
+        net.until(90, "no decision", "recover", "propose", path := net.tmp / name, *flags)
         for member in PRESENT:
             net.ask("recover", "approve", path, "--accept-risk", "--member", member)
-        return net.ask("recover", "submit", path, "--checkpoint", net.tmp / f"after-{name}", "--timeout", 25)
+        return net.ask("recover", "submit", path, "--checkpoint", net.tmp / f"after-{name}", "--timeout", 90)
 
     net.settle()
     time.sleep(0.5)

@@ -32,6 +32,19 @@ pub fn hurry(calendar: &Calendar, dir: &str, days: u32) {
     super::service::edit_database(&index, &hurry);
 }
 
+/// A gap that is accepted while the validators prune on would be followed by another.
+fn await_end_of_pruning(calendar: &Calendar) {
+    let oldest = || {
+        [0, 1, 2, 3]
+            .map(|its| calendar.run(&format!("status --validator {its}")).json["oldest_height"].take())
+    };
+    super::eventually(|| {
+        let before = oldest();
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        (before.iter().all(Value::is_number) && before == oldest()).then_some(())
+    });
+}
+
 /// Validators that have just started may prune on, and an index that waits at its gap then asks again. No other gap may come up.
 fn accept_as_it_grows(adapter: &Adapter) {
     let blocks = |command: &str| {
@@ -91,6 +104,7 @@ fn an_adapter_pays_only_if_it_has_all_keys_or_its_gap_is_accepted() {
     calendar.pass(5 * DAY + DAY / 24);
     calendar.net.folder.write("kept/adapter.toml", "keep_days = 5");
     hurry(&calendar, "kept", 5);
+    await_end_of_pruning(&calendar);
     for dir in ["lost", "stale", "kept"] {
         let adapter = start(&calendar, dir);
         if dir != "kept" {

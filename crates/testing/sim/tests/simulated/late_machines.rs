@@ -9,8 +9,15 @@ const STUTTER: Theft = Theft::Stutter { pause: millis(20), period: millis(60) };
 
 /// The crowd sends its payments of so many `transfers` to the `homes`.
 fn paying(homes: &[MachineId], transfers: usize) -> (Cluster, CrowdId) {
-    let setup = Setup::on(Hardware::new(8.0, 5_000.0), "panel", VALIDATORS).pinned();
-    let mut cluster = quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), ..setup });
+    paying_in(setup(seed()).pinned(), homes, transfers)
+}
+
+fn setup(seed: u64) -> Setup {
+    Setup { seed, map: Some(Map::new(wan5())), ..Setup::on(Hardware::new(8.0, 5_000.0), "panel", VALIDATORS) }
+}
+
+fn paying_in(setup: Setup, homes: &[MachineId], transfers: usize) -> (Cluster, CrowdId) {
+    let mut cluster = quiet(setup);
     let crowd =
         Crowd { fails_over: true, is_tagged: true, transfers_per_payment: transfers, ..Crowd::at(homes) };
     let crowd = cluster.add_crowd(crowd, 500);
@@ -199,7 +206,18 @@ fn starved_followers_add_little_to_the_waits_before_they_are_found_out() {
 
 #[test]
 fn nor_do_starved_followers_that_are_needed_for_a_quorum() {
-    let (mut cluster, crowd) = paying(&Vec::from_iter(0..VALIDATORS), 1);
+    starve_needed_followers(setup(seed()).pinned());
+}
+
+/// A known issue: the test above holds only in some histories.
+#[test]
+#[should_panic(expected = "the waits grow")]
+fn known_bug_starved_followers_make_the_waits_grow_in_some_histories() {
+    (seed()..seed() + 12).for_each(|seed| starve_needed_followers(setup(seed)));
+}
+
+fn starve_needed_followers(setup: Setup) {
+    let (mut cluster, crowd) = paying_in(setup, &Vec::from_iter(0..VALIDATORS), 1);
     let (usual, leader) = (wait(&mut cluster, crowd, seconds(2), 99), cluster.leader().unwrap());
     for follower in cluster.others(&[leader]).into_iter().take(VALIDATORS / 3 + 1) {
         cluster.rob(follower, Some(Theft::Tenants { share: 0.5 }));

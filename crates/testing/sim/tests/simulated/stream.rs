@@ -5,10 +5,11 @@ use switchyard_engine::wire::Message;
 use crate::fixture::*;
 
 fn night() -> Night {
-    Night::begin(
-        Setup { seed: seed(), map: Some(Map::new(wan5())), ..Setup::new("panel", 13).pinned() },
-        10_000,
-    )
+    Night::begin(setup(seed()).pinned(), 10_000)
+}
+
+fn setup(seed: u64) -> Setup {
+    Setup { seed, map: Some(Map::new(wan5())), ..Setup::new("panel", 13) }
 }
 
 fn fetched_bytes(cluster: &Cluster, machine: MachineId) -> u64 {
@@ -75,7 +76,17 @@ fn a_validator_whose_uplink_cannot_carry_the_stream_keeps_up_by_fetching_until_t
 
 #[test]
 fn a_restarted_validator_fetches_bundles_from_others_than_the_leader_and_the_busy_origins() {
-    let Night { mut cluster, victims, homes, .. } = night();
+    restart_and_count_bundles(night());
+}
+
+/// A known issue: the test above holds only in some histories.
+#[test]
+#[should_panic(expected = "spared * 10 < others")]
+fn known_bug_a_restarted_validator_fetches_from_the_busiest_in_some_histories() {
+    (seed()..seed() + 12).for_each(|seed| restart_and_count_bundles(Night::begin(setup(seed), 10_000)));
+}
+
+fn restart_and_count_bundles(Night { mut cluster, victims, homes, .. }: Night) {
     let victim = *victims.iter().find(|&&victim| cluster.leader() != Some(victim)).unwrap();
     cluster.kill(victim);
     cluster.run_for(seconds(3));
