@@ -3,7 +3,7 @@
 use switchyard_iso20022::fault::Fault;
 use switchyard_iso20022::message::{Form, Instruction};
 use switchyard_iso20022::terms::{Network, Terms};
-use switchyard_types::{AccountId, Timestamp};
+use switchyard_types::{AccountId, FormatVersion, Timestamp};
 
 use crate::books::booked::Booked;
 use crate::books::payment::State;
@@ -21,6 +21,19 @@ impl Adapter {
             Network { name: &genesis.name, is_test: genesis.test.is_some() },
         )?;
         Ok(terms)
+    }
+
+    /// Release 0.9.0 rejects the whole of a message that has an incomplete transaction, even as a repeat. So no other of its
+    /// transactions is paid anew while an adapter can step back.
+    pub(super) async fn spread_incompleteness(&self, all: &mut [Instruction]) -> Result<()> {
+        let fault = all.iter().find_map(|one| one.require_complete().err());
+        let Some(Fault { kind, message }) = fault.filter(|_| all.len() > 1) else { return Ok(()) };
+        Box::pin(self.client.latest_header()).await?;
+        if !self.client.has_reached(FormatVersion::V6) {
+            let fault = kind.because(format!("in another transaction of the message, {message}"));
+            all.iter_mut().filter(|one| one.terms.is_ok()).for_each(|one| one.terms = Err(fault.clone()));
+        }
+        Ok(())
     }
 
     /// No block that is dated later may pay it.

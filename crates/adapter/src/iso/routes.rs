@@ -98,6 +98,11 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
         _ => Vec::new(),
     };
     drop((body, open));
+    if let Message::Payments(all) = &mut message
+        && let Err(problem) = adapter.in_time(adapter.spread_incompleteness(all)).await
+    {
+        return unread(&origin, problem);
+    }
     if let Message::Answers(all) = &mut message {
         // Two answers that contradict each other may name one bank in two ways.
         if all.len() > 1

@@ -4,12 +4,13 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use serde_json::json;
+use switchyard_types::FormatVersion;
 
 use super::iso_banks::*;
 use super::json::{order, with};
 use super::messages::{SETTLED, expect, send};
 use super::service::{Adapter, Http};
-use super::{eventually, start_adapter, start_net};
+use super::{eventually, start_adapter, start_net, start_net_in};
 use crate::calendar::{Calendar, DAY};
 
 /// A request whose route has begun to read its body.
@@ -83,6 +84,25 @@ fn a_message_that_was_not_read_gives_no_status_of_its_transactions() {
     for report in [send(&a.with("content-type", "text/plain"), &message), send(&a, &broken)] {
         expect(&report, "<AddtlInf>This gives no status");
         assert!(!report.contains("Sts>RJCT"), "{report}");
+    }
+}
+
+/// Release 0.9.0 gives the repeat of such a message `RJCT` as a whole.
+#[test]
+fn an_incomplete_transaction_lets_no_other_be_paid_while_an_adapter_can_step_back() {
+    for (version, new_status) in [(FormatVersion::V5, "RJCT"), (FormatVersion::V6, "ACSC")] {
+        let (net, banks) = (start_net_in(version), Banks::new());
+        let [a, _b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        let transaction = |ids: &str| {
+            let message = pacs_009(A, B, ids);
+            message[message.find("<CdtTrfTxInf>").unwrap()..message.find("</FICdtTrf>").unwrap()].to_string()
+        };
+        let paid = pacs_009(A, B, &uetr(1));
+        expect(&send(&a, &paid), "<TxSts>ACSC<");
+        let others = transaction(&uetr(2)) + &transaction("") + "</FICdtTrf>";
+        let report = send(&a, &paid.replace("</FICdtTrf>", &others).replace("Txs>1<", "Txs>3<"));
+        let statuses = Vec::from_iter(report.split("<TxSts>").skip(1).map(|rest| &rest[..4]));
+        assert_eq!(statuses, ["ACSC", new_status, "RJCT"], "{report}");
     }
 }
 
