@@ -18,7 +18,7 @@ The ledger answers `unsuitable_protocol`, and the commands refuse before they se
 
 ## What no design can promise
 
-This section claimed too much. [The switch can wait for member 3](what-the-end-of-a-pilot-waits-for.md), and now does.
+This section claimed too much. [The switch can wait for member 3](what-the-end-of-a-pilot-waits-for.md), and now does if the key was replaced before its order.
 
 Among five, members 3 and 4 are cut off. Member 4 gets a new key and a new machine, and four members leave the pilot. The old machine runs on. It and member 3 have heard nothing,
 so to them this history equals one in which members 1 and 2 have crashed and member 0 is honest. `raft` promises progress in that one, so they must also go on with a lying member 0 in this one.

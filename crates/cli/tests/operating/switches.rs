@@ -78,6 +78,22 @@ fn a_key_is_not_replaced_with_no_voter_to_spare_unless_it_is_that_of_one_that_is
 }
 
 #[test]
+fn a_key_is_not_replaced_while_too_few_would_see_it_before_a_pending_switch_out_of_raft() {
+    let Net { folder, processes } = &mut Net::of(5, 10);
+    folder.run("switch now --to raft --in-blocks 5").done();
+    order_unchecked(folder, Switch { protocol: "pbft".into(), ..paxos_at(1_000_000) });
+    folder.await_status(|status| status["voters"] == 5);
+    processes.kill(ValidatorId(3));
+    folder.await_status(|status| status["voters"] == 4);
+    folder.run("keygen --out 4.key");
+    let refused = folder.run("validator rekey --member 4 --new-key 4.key");
+    refused.fails(
+        3,
+        "3 others vote, and it takes 4. Bring more back, or give --accept-stall once its old machine is off",
+    );
+}
+
+#[test]
 fn a_member_whose_own_order_came_second_gets_the_result_of_the_one_that_carried_the_motion() {
     let Net { folder, processes: _running } = &Net::start(10);
     folder.run("switch propose motion.json --to raft --at-height 1000000").done();

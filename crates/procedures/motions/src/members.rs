@@ -154,12 +154,21 @@ pub async fn require_operator_change_open(
 }
 
 /// A validator cannot vote from the epoch that replaces its key until it is restarted with the new one.
+///
+/// A pending switch out of `raft` does not wait for those that miss the key. It is safe if as many others see the key as it needs.
 pub async fn require_spare_voter(client: &Client, member: ValidatorId) -> Result<(), Failure> {
-    let support = client.support_without(member, &client.latest_header().await?).await?;
+    let newest = client.latest_header().await?;
+    let support = client.support_without(member, &newest).await?;
+    let model = client.epochs().current().model;
+    let risk = if newest.pending_switch.is_some_and(|switch| switch.model > model) {
+        " once its old machine is off for good. If that runs on, it can fork the chain after the pending switch"
+    } else {
+        ""
+    };
     let (others, needed) = (support.able.len(), support.needed);
     let message = format!(
         "the network would stall until validator {member} runs with its new key, so nothing was sent: {others} \
-         others vote, and it takes {needed}. Bring more back, or give --accept-stall"
+         others vote, and it takes {needed}. Bring more back, or give --accept-stall{risk}"
     );
     if support.is_enough() { Ok(()) } else { Err(Failure::not_now("not_enough_validators", message)) }
 }

@@ -56,20 +56,12 @@ pub struct Exit {
     saved_after: Mark,
     /// When each peer without its disk last said that it is ready to seal the last block.
     seconders: Vec<Option<Time>>,
-    /// The laggards that the log has last named.
-    awaited: ValidatorSet,
 }
 
 impl Exit {
     pub fn new(committee: Committee) -> Self {
         let (answers, seconders) = (vec![None; committee.numbers()], vec![None; committee.numbers()]);
-        Self {
-            answers,
-            alibi: None,
-            saved_after: Mark::default(),
-            seconders,
-            awaited: ValidatorSet::default(),
-        }
+        Self { answers, alibi: None, saved_after: Mark::default(), seconders }
     }
 
     pub fn alibi(&self) -> Option<Alibi> {
@@ -160,17 +152,13 @@ impl Core {
         self.outbox.send_to(from, &Message::Sealed { nonce, height, era: self.chain.position().era });
     }
 
-    /// The height that `member` is known to have committed. It is 0 for a peer that has been down since this process started.
-    fn reached_by(&self, member: ValidatorId) -> Height {
-        if member == self.me() { self.chain.tip.height } else { self.peers[member].position.height }
-    }
-
     /// Whether `batch` orders a switch out of a crash epoch that the [pilot's laggards](EpochChain::laggards_of_pilot) may make
-    /// unsafe. It is judged before it is ordered, since a chain that waited at the switch's height could neither cancel it nor
-    /// replace anybody's key.
+    /// unsafe. It is judged only before it is ordered, since a chain that waited at the switch's height could neither cancel it
+    /// nor replace anybody's key. The members cannot change while it is pending. A key can, and only its command checks that.
     pub(super) fn orders_hasty_exit(&self, batch: &Batch) -> bool {
         let Chain { epochs, tip, .. } = &self.chain;
-        let reached = |member| self.reached_by(member);
+        let reached =
+            |member| if member == self.me() { tip.height } else { self.peers[member].position.height };
         let is_hasty = |Motion { number, switch, cancel }: &Motion| {
             let may_pass = !cancel && switch.model == FaultModel::Byzantine && *number >= tip.motions;
             let may_members_change = *number > tip.motions || tip.epoch_ending;
@@ -181,23 +169,6 @@ impl Core {
                 matches!(order.decode().content.action,
                     Action::Member { order: MemberOrder::Switch(approved), .. } if is_hasty(&approved.motion))
             })
-    }
-
-    /// The pilot's laggards at its last block, since a key may have been replaced after the switch was judged. A restart must not
-    /// undo that judgement, so a peer of unknown height is taken to have left every era that ended before the switch was pending.
-    /// The newest keys do not take that for granted: their machines are new, and their era may have overtaken the order.
-    fn laggards_at_exit(&self) -> ValidatorSet {
-        let (Chain { epochs, tip, .. }, me) = (&self.chain, self.me());
-        let mut ends = epochs.handoffs().iter().filter(|its| its.begins_era()).map(|its| &its.header);
-        let judged = ends
-            .rfind(|end| end.pending_switch.is_none() || end.pending_switch != tip.pending_switch)
-            .filter(|end| {
-                epochs.signers(end.epoch).is_ok_and(|its| its.key_of(me) == epochs.current().key_of(me))
-            });
-        epochs.laggards_of_pilot(|member| match self.reached_by(member) {
-            Height(0) => judged.map_or(Height(0), |end| end.height),
-            known => known,
-        })
     }
 
     fn is_ready_for_exit(&self, validator: ValidatorId) -> bool {
@@ -211,13 +182,19 @@ impl Core {
     /// no link is needed that its certificate does not need.
     pub(super) fn holds_back(&self, seal: &Statement) -> bool {
         let Claim::Block { height, needs, .. } = seal.claim else { return false };
-        let epoch = self.chain.epochs.current();
-        let ready = || epoch.committee().validators().filter(|its| self.is_ready_for_exit(*its)).count();
         self.chain.is_exit(seal.claim)
             && !seal.slot.round.is_decided()
             && self.chain.sealed_height() < height
             && !self.epoch.tally.has_votes(seal.slot)
-            && (ready() < epoch.sealers_needed(needs) || !self.laggards_at_exit().is_empty())
+            && self
+                .chain
+                .epochs
+                .current()
+                .committee()
+                .validators()
+                .filter(|its| self.is_ready_for_exit(*its))
+                .count()
+                < self.chain.epochs.current().sealers_needed(needs)
     }
 
     pub(super) fn review_held_seals(&mut self) {
@@ -225,10 +202,6 @@ impl Core {
         if held.iter().any(|seal| self.chain.is_exit(seal.claim)) {
             held.into_iter().for_each(|seal| self.seal_if_executed(seal.subject));
             self.ask_sealed(|core, peer| !core.is_ready_for_exit(peer));
-            let laggards = self.laggards_at_exit();
-            if std::mem::replace(&mut self.epoch.exit.awaited, laggards) != laggards && !laggards.is_empty() {
-                tracing::warn!(?laggards, "the switch waits for validators that have missed a new key");
-            }
         }
     }
 

@@ -68,22 +68,22 @@ fn the_end_of_a_pilot_is_not_ordered_while_a_replaced_machine_could_go_on_with_a
     });
 }
 
+fn order_the_end(cluster: &mut Cluster, blocks: u64) {
+    let order = cluster.switch_order("pbft", blocks);
+    cluster.submit(0, &order);
+    cluster.expect("it is ordered", SOON, |cluster| cluster.is_final(&order));
+}
+
+/// The command that replaces a key refuses this one, since only three others vote. The validators do not.
 #[test]
-fn a_key_that_is_replaced_while_the_end_of_a_pilot_is_pending_makes_it_wait() {
-    for restarts in [false, true] {
-        end_pilot_without_two_machines(|cluster| {
-            let order = cluster.switch_order("pbft", 150);
-            cluster.submit(0, &order);
-            cluster.expect("it is ordered", SOON, |cluster| cluster.is_final(&order));
-            replace(cluster, 4);
-            assert!(!has_ended(cluster));
-            for machine in [0, 1, 2, 4].into_iter().filter(|_| restarts) {
-                cluster.kill(machine);
-                cluster.restart(machine);
-            }
-            cluster.expect("its height is near", 4 * SOON, |cluster| cluster.newest().height.0 > 140);
-        });
-    }
+#[should_panic(expected = "two proposals are final")]
+fn known_bug_a_key_that_is_replaced_while_the_end_of_a_pilot_is_pending_lets_its_old_machine_fork() {
+    end_pilot_without_two_machines(|cluster| {
+        order_the_end(cluster, 150);
+        replace(cluster, 4);
+        assert!(!has_ended(cluster));
+        cluster.expect("its height is near", 4 * SOON, |cluster| cluster.newest().height.0 > 140);
+    });
 }
 
 /// Member 2 takes the order while it knows of no new key, and passes it on when the key holds.
@@ -101,33 +101,27 @@ fn overtake_the_order(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_key_that_overtakes_the_order_to_end_a_pilot_makes_it_wait() {
+#[should_panic(expected = "two proposals are final")]
+fn known_bug_a_key_that_overtakes_the_order_to_end_a_pilot_lets_its_old_machine_fork() {
     end_pilot_without_two_machines(overtake_the_order);
 }
 
-#[test]
-#[should_panic(expected = "two proposals are final")]
-fn known_bug_a_restart_ends_the_wait_for_a_key_that_overtook_the_order() {
-    end_pilot_without_two_machines(|cluster| {
-        overtake_the_order(cluster);
-        cluster.kill(1);
-        cluster.restart(1);
-    });
+/// Member 3 sees the new key late, so that no certificate of the handoff shows it.
+fn replace_behind_member_3(cluster: &mut Cluster) {
+    cluster.kill(3);
+    replace(cluster, 4);
+    cluster.restart(3);
+    cluster.expect_voting(&[3], SOON);
+    cluster.run_for(seconds(1));
 }
 
 #[test]
 fn a_pilot_ends_without_a_member_that_saw_a_new_key_before_it_went_down() {
     for restarts in [false, true] {
         run(Setup::new("raft", 5), |cluster| {
+            replace_behind_member_3(cluster);
             cluster.kill(3);
-            replace(cluster, 4);
-            cluster.restart(3);
-            cluster.expect_voting(&[3], SOON);
-            cluster.run_for(seconds(1));
-            cluster.kill(3);
-            let order = cluster.switch_order("pbft", 100);
-            cluster.submit(0, &order);
-            cluster.expect("it is ordered", SOON, |cluster| cluster.is_final(&order));
+            order_the_end(cluster, 100);
             for machine in [0, 1, 2, 4].into_iter().filter(|_| restarts) {
                 cluster.kill(machine);
                 cluster.restart(machine);
@@ -135,6 +129,56 @@ fn a_pilot_ends_without_a_member_that_saw_a_new_key_before_it_went_down() {
             cluster.expect("the pilot ends", 3 * SOON, has_ended);
         });
     }
+}
+
+#[test]
+fn a_pending_end_of_a_pilot_outlasts_restarts_that_forget_who_saw_a_new_key() {
+    run(Setup::new("raft", 5), |cluster| {
+        order_the_end(cluster, 200);
+        replace_behind_member_3(cluster);
+        cluster.kill(3);
+        let others = cluster.others(&[3]);
+        for &machine in &others {
+            cluster.kill(machine);
+            cluster.restart(machine);
+            cluster.expect_voting(&others, SOON);
+        }
+        assert!(!has_ended(cluster));
+        cluster.expect("the pilot ends", 6 * SOON, has_ended);
+        all_settle(cluster, &others);
+    });
+}
+
+#[test]
+fn a_pending_end_of_a_pilot_outlasts_two_new_keys_while_a_member_is_down() {
+    run(Setup::new("raft", 6), |cluster| {
+        cluster.kill(5);
+        order_the_end(cluster, 200);
+        replace(cluster, 4);
+        replace(cluster, 3);
+        assert!(!has_ended(cluster));
+        cluster.expect("the pilot ends", 6 * SOON, has_ended);
+        all_settle(cluster, &[0, 1, 2, 3, 4]);
+    });
+}
+
+#[test]
+fn a_pending_end_of_a_pilot_outlasts_a_member_that_was_last_heard_on_an_old_disk() {
+    run(Setup::new("raft", 5), |cluster| {
+        all_settle(cluster, &cluster.everyone());
+        cluster.run_for(seconds(1));
+        let backup = cluster.back_up(3);
+        replace_behind_member_3(cluster);
+        order_the_end(cluster, 200);
+        cluster.kill(3);
+        cluster.restore_data(3, &backup);
+        cluster.impose(Rule::one_way(&[0, 1, 2, 4], &[3], Effect::Lose).only(&[Topic::Other]));
+        cluster.restart(3);
+        cluster.run_for(seconds(1));
+        cluster.kill(3);
+        assert!(!has_ended(cluster));
+        cluster.expect("the pilot ends", 6 * SOON, has_ended);
+    });
 }
 
 /// No design that lets a pilot replace two dead machines can prevent this, so replaced machines must stay off.
