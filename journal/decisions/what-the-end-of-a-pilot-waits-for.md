@@ -48,3 +48,5 @@ Only a pilot that never ends after q - f replacements avoids it. `limit_two_repl
 
 And no validator waits for those that miss a key which is replaced after the order was judged. The command's check does not help if it is overridden or not used, if a voter is cut off just after it, or if the key overtakes the order.
 `known_bug_a_key_that_is_replaced_while_the_end_of_a_pilot_is_pending_lets_its_old_machine_fork` and `known_bug_a_key_that_overtakes_the_order_to_end_a_pilot_lets_its_old_machine_fork` show it.
+
+**Two leads rest on a tester's reading, and nobody has run them.** The order's check compares a peer's bare height, which it may have reached on a chain that a rollback has since given up. And a rollback's decision that leaves `raft` looks for no laggards at all.
