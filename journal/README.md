@@ -92,6 +92,7 @@ The decisions that still hold come first in each group.
 - [A prepared proposal from the future stalled the chain](bugs/a-prepared-proposal-from-the-future.md)
 - [A recovery across a switch to `raft`](bugs/a-recovery-across-a-switch-to-raft.md)
 - [A replaced machine forked a pilot](bugs/a-replaced-machine-forked-a-pilot.md)
+- [A second look halted the end of a pilot](bugs/a-second-look-halted-the-end-of-a-pilot.md)
 - [A stream overtaken behind a slow holder](bugs/a-stream-overtaken-behind-a-slow-holder.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
 - [A stream overtaken on a narrow line](bugs/a-stream-overtaken-on-a-narrow-line.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
 - [A verdict that no survey could revise](bugs/a-verdict-that-no-survey-could-revise.md)
@@ -198,6 +199,7 @@ The decisions that still hold come first in each group.
 - [An overload left submissions unanswered](bugs/an-overload-left-offers-unanswered.md)
 - [An overload sent submissions too late for an answer](bugs/submissions-sent-too-late-for-an-answer.md)
 - [Another member's backlog of holds stopped payments](bugs/anothers-backlog-of-holds-stopped-payments.md)
+- [Light streams shut out costly orders](bugs/light-streams-shut-out-costly-orders.md)
 - [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md)
 - [Repeated adoptions stalled everybody](bugs/repeated-adoptions-stalled-all.md)
 - [Silent connections kept links down after an outage](bugs/a-crowd-at-the-peer-port.md)
@@ -283,6 +285,7 @@ The decisions that still hold come first in each group.
 - [A cancelled deal settled once its money had got an issuer](bugs/an-issuer-that-came-after-the-loss.md)
 - [A file that was cut in its last number paid another amount, or another account](bugs/a-file-cut-in-its-last-number.md)
 - [A generous `--next-account` used up the ledger](bugs/a-generous-next-account-used-up-the-ledger.md)
+- [A laggard executed far ahead of its commits](bugs/a-laggard-executed-far-ahead-of-its-commits.md)
 - [A list that was run again under a new issuer paid its transfers twice](bugs/a-new-issuers-list-paid-again.md)
 - [A party that was out of names could neither join nor cancel a deal](bugs/a-party-out-of-names-could-not-cancel.md)
 - [A payer forged a letter's currency](bugs/a-payer-forged-a-letter-s-currency.md)
@@ -512,6 +515,7 @@ The decisions that still hold come first in each group.
 - [A second loss hid the first from an older checkpoint](bugs/a-second-loss-hid-the-first-from-a-checkpoint.md)
 - [A second loss listed a placeholder as an undone newcomer's key](bugs/a-placeholder-for-an-undone-newcomers-key.md)
 - [A second recovery took the chain that the first gave up](bugs/a-second-recovery-took-the-given-up-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A second rollback revived the block that the first gave up](bugs/a-second-rollback-revived-the-block-that-the-first-gave-up.md)
 - [A standstill hid what a loss undoes](bugs/a-standstill-hid-what-a-loss-undoes.md)
 - [A survivor with given-up blocks did not halt after a second recovery](bugs/a-survivor-in-a-later-era-did-not-halt.md)
 - [A suspended survivor calls an undone payment settled](bugs/a-suspended-survivor.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
@@ -584,6 +588,7 @@ The decisions that still hold come first in each group.
 - [A second reading of the fixes for wrong answers](checks/a-second-reading.md)
 - [A second reading of version 3](checks/a-second-reading-of-version-3.md)
 - [Checking the first fixes after 0.7.0](checks/the-first-fixes-after-0-7.md)
+- [Four testers on the first fixes after 0.9.0](checks/four-testers-on-the-fixes-after-0-9.md)
 - [Losses in version 5](checks/losses-in-version-5.md)
 - [The last trials of 0.8.0](checks/the-last-trials-of-0-8.md)
 - [Three tests that had got looser](checks/three-tests-that-had-got-looser.md)
@@ -851,6 +856,7 @@ The decisions that still hold come first in each group.
 **Checks**
 
 - [A payer's month](checks/a-payers-month.md)
+- [A second reading after 0.9](checks/a-second-reading-after-0-9.md)
 - [A third reading, and the main job on a founded network](checks/a-third-reading.md)
 - [The wrong answers of 0.4.0, tried again](checks/the-wrong-answers-of-0-4.md)
 - [Ways left to pay twice](checks/ways-left-to-pay-twice.md)
@@ -882,6 +888,7 @@ The decisions that still hold come first in each group.
 - [What a message's digest shows](decisions/what-a-digest-shows.md)
 - [What an ISO 20022 message asks for](decisions/what-an-iso-message-asks-for.md)
 - [What identifies an ISO 20022 payment](decisions/what-identifies-an-iso-payment.md)
+- [Who pays: an unfinished draft](decisions/who-pays-draft.md)
 
 **Bugs**
 
@@ -921,8 +928,10 @@ The decisions that still hold come first in each group.
 - [A standby believed a poorer directory](bugs/a-standby-believed-a-poorer-directory.md)
 - [A standby that copied nothing was called ready](bugs/a-standby-that-copied-nothing-was-called-ready.md)
 - [A standby took the payee's silence for agreement](bugs/a-standby-took-silence-for-agreement.md)
+- [A step back rejected the paid part of a message](bugs/a-step-back-rejected-the-paid-part-of-a-message.md)
 - [A stranger could exhaust an adapter's memory](bugs/a-stranger-exhausted-an-adapter-s-memory.md)
 - [A stranger's half-sent bodies blocked an adapter's deliveries](bugs/a-stranger-blocked-an-adapter-s-deliveries.md)
+- [A superseded adapter believed its older directory](bugs/a-superseded-adapter-believed-its-older-directory.md)
 - [A superseded adapter rejected what its successor paid](bugs/a-superseded-adapter-rejected-what-its-successor-paid.md)
 - [A superseded adapter swallowed messages](bugs/a-superseded-adapter-swallowed-messages.md)
 - [A test's stall ended by itself](bugs/a-stall-that-ended-by-itself.md)
@@ -977,6 +986,7 @@ The decisions that still hold come first in each group.
 - [One bank's return used up another's](bugs/one-banks-return-used-up-anothers.md)
 - [One transaction rejected its whole message](bugs/one-transaction-rejected-its-whole-message.md)
 - [Parts of a message were dropped](bugs/parts-of-a-message-were-dropped.md)
+- [Refused issues stalled an adapter](bugs/refused-issues-stalled-an-adapter.md)
 - [Routes for peers showed payments to strangers](bugs/peer-routes-showed-payments-to-strangers.md)
 - [Slow XML froze the adapter](bugs/slow-xml-froze-the-adapter.md)
 - [Strangers crowded out reminders](bugs/strangers-crowded-out-reminders.md)
@@ -998,6 +1008,7 @@ The decisions that still hold come first in each group.
 
 **Checks**
 
+- [A paused adapter that had stopped](checks/a-paused-adapter-that-had-stopped.md)
 - [Banks across version 5](checks/banks-across-version-5.md)
 - [Standbys, roles, recalls and institutions](checks/banks-standbys-and-institutions.md)
 - [The adapter's checked files and its mirror](checks/the-adapters-checked-files-and-its-mirror.md)

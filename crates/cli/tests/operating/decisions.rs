@@ -126,7 +126,9 @@ fn a_rollback_of_a_chain_in_version_4_takes_the_newest_operator_keys_and_names_v
     lowered["motion"]["undone"]["version"] = json!(4);
     doomed.net.folder.write("lowered.json", &lowered.to_string());
     doomed.run("recover approve lowered.json --accept-risk --member 0").fails(1, "must name version 5");
-    approve_with(&doomed, "decision.json", &["--member 0", "--key 1.key", "--key 2.key"]);
+    approve_with(&doomed, "decision.json", &["--member 0", "--key 1.key"]);
+    doomed.run("recover submit decision.json").fails(1, "approv");
+    approve_with(&doomed, "decision.json", &["--key 2.key"]);
     doomed.run("recover submit decision.json").done();
     assert_eq!(active_version(&doomed.net.folder), FormatVersion::V5);
     doomed.run("account freeze 6 --member 2 --key 2.key").done();
