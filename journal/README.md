@@ -1099,6 +1099,7 @@ The decisions that still hold come first in each group.
 - [Release 0.9.0 on one machine](measurements/one-machine-under-0-9.md)
 - [The figures of releases 0.5.0 to 0.8.0](measurements/figures-of-0-5-to-0-8.md)
 - [The runs of release 0.7.0](measurements/runs-of-0-7.md)
+- [What the bug fixes cost plain transfers](measurements/what-the-bug-fixes-cost.md)
 
 **Checks**
 

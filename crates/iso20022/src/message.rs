@@ -119,15 +119,15 @@ pub fn decode(bytes: &[u8], rules: Rules, origin: &mut Origin) -> Result<Message
     let document = xml::parse(&text, rules)?;
     let found = Root::find(&document, rules)?;
     let Root { node, family, .. } = found;
-    if !found.is_payment() {
-        found.require_sole()?;
-    }
     let name = xml::namespace_of(node)
         .rsplit(':')
         .next()
         .filter(|name| name.starts_with(family) && name.len() <= ID_CHARACTERS_MAX);
     let root = Element(Some(node));
     *origin = Origin { id: id(root, "GrpHdr/MsgId")?, name: name.unwrap_or(family).into() };
+    if !found.is_payment() {
+        found.require_sole()?;
+    }
     if let Some(sort) = Sort::of(node.tag_name().name()) {
         return sort.read(root, &text, origin).map(|notice| Message::Notice(notice.into()));
     }

@@ -247,7 +247,10 @@ fn a_message_that_quotes_a_payment_is_not_taken_for_that_payment() {
     let quotation = format!("<SplmtryData><Envlp>{}</Envlp></SplmtryData>", &PAYMENT[DECLARATION.len()..]);
     let read = |sample: &str, end: &str, rules| {
         let message = sample.replace(end, &(quotation.clone() + end));
-        decode(message.as_bytes(), rules, &mut Origin::default())
+        let mut origin = Origin::default();
+        let read = decode(message.as_bytes(), rules, &mut origin);
+        assert!(!origin.name.is_empty() && !origin.name.starts_with("pacs.008"), "{origin:?}");
+        read
     };
     for rules in [Rules::Present, Rules::Earlier] {
         assert_eq!(read(RECALL, "</FIToFIPmtCxlReq>", rules).unwrap_err().kind.reason(), "FF01");
